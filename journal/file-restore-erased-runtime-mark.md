@@ -6,6 +6,10 @@
 
 **Cause.** The copied record had a new birth time, so it passed for a [later override](runtime-mark-and-overrides.md).
 
-**Fix.** The comparison uses the birth time that the record stores of its own file. A record that release 3 wrote last stores none, and is judged as before.
+**Fix.** The comparison uses the birth time that the record stores of its own file. A record that release 3 wrote last stores none, so it is never exempt from the mark.
 
-**Test.** `TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark`. `TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark` is expected to fail.
+**What failed.** The first fix used the actual birth time for such a record, so its copy still lowered the mark.
+
+**Cost.** A record that release 3 wrote last and that is behind the mark is fenced at an upgrade, even after an override. Release 3 does not lower `signing.mark` either.
+
+**Test.** `TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark` and `TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark`. On four processes, with the first override by release 3, the earlier build accepted the second override and this one refused it.

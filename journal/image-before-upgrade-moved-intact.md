@@ -6,8 +6,12 @@
 
 **Cause.** Commands found the mark in memory only through `data/signer/runtime-directory`, which the image lacks.
 
-**Fix.** Without that file they read `/run/nerova`, the directory of the systemd unit.
+**Fix.** Every command that opens the record searches four levels below `/run` and `/dev/shm` for marks of its key and network. systemd creates each `RuntimeDirectory` below `/run`, also for user units. The search also covers an image that names an earlier directory.
 
-**What remains.** Nothing on such an image names any other runtime directory. One start of the node detects that rollback.
+**What failed.** The first fix read only `/run/nerova`, and so missed every other unit. Refusing to move a record that names no directory was rejected, because every home that an earlier build ran last is such a record.
 
-**Test.** `TestRecordRolledBackToBeforeTheUpgradeCannotBeMoved`. `TestRolledBackRecordCannotBeMovedWithAnotherRuntimeDirectory` is expected to fail.
+**Cost.** A command lists those directories. A local user who can write to one of them can plant a mark, which fences the validator after its next command.
+
+**What remains.** A `RUNTIME_DIRECTORY` that is deeper, or was set by hand to a path elsewhere, is not found. One start of the node detects that rollback.
+
+**Test.** `TestRecordRolledBackToBeforeTheUpgradeCannotBeMoved`, `TestRolledBackRecordCannotBeMovedWithAnotherRuntimeDirectory` and `TestCommandDetectsAnImageThatNamesAnEarlierRuntimeDirectory`. `TestRolledBackRecordCannotBeMovedOutsideSystemd` is expected to fail. On four processes, with hard links standing in for the image, the earlier build printed a move code. This one refused at `move prepare`, which ran on the same machine.

@@ -14,6 +14,22 @@
 
 **What was rejected.** Letting the command lower the mark, with no exemption, would fence a validator again after an override by an earlier build.
 
-**Cost.** Two small files. A file system without birth times keeps the former behavior. If the clock steps back between a start and an override, the override may have to be repeated.
+**Cost.** Two small files.
 
-**Test.** `TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot`, `TestUpgradeAfterAbandonedBlocksIsNotFenced` and `TestRolledBackRecordCannotBeMoved`. `TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes` is expected to fail.
+**Test.** `TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot`, `TestUpgradeAfterAbandonedBlocksIsNotFenced`, `TestUpgradeAfterRelease4AbandonedBlocksIsNotFenced` and `TestRolledBackRecordCannotBeMoved`.
+
+## Without birth times
+
+The first fix still exempted every overridden record on such a file system.
+
+**Fix.** No record is exempt there. Instead, an override lowers the mark if that would still apply to the new record. This also covers a clock that stepped back.
+
+**Cost.** There, an override by an earlier build, or by a command that cannot see the runtime directory, leaves the mark. A record that is still behind it at the next start is fenced again.
+
+**Test.** `TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes`. On four processes on ramfs, with hard links standing in for the image, the earlier build accepted the image. This one reported it, and accepted the record after a new override.
+
+## What remains
+
+The expected failure that first showed the second symptom had a record of release 4 with neither the flag nor a cleared fence. The fix changed that test to an override by this build, and so hid that its input is still fenced. `TestUpgradeAfterRelease4OverrodeALostRecordIsNotFenced` restores the original body, as an expected failure.
+
+Release 4 writes such a record when it overrides a lost one and votes. It writes the same files when it votes on an undetected image from before the upgrade. Exempting the first would exempt the second, so both stay fenced for two blocks.

@@ -35,8 +35,21 @@ func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
 	})
 }
 
-func TestRolledBackRecordCannotBeMovedWithAnotherRuntimeDirectory(t *testing.T) {
-	err := moveImageFromBeforeUpgrade(t, "/run/other")
+// Release 4 stores no cleared fence when it overrides a lost record, and its first vote clears IsOverridden.
+func TestUpgradeAfterRelease4OverrodeALostRecordIsNotFenced(t *testing.T) {
+	fs, _ := createWithVolatileMark(t)
+	fs.Kill()
+	signAsRelease4(t, fs, newPrevote(1))
+	err := signBallot(openWithVolatileMark(t, fs), newPrevote(6))
+
+	knownissue.ExpectFailure(t, "the validator is fenced", func(t require.TestingT) {
+		require.NoError(t, err, "the validator is fenced")
+	})
+}
+
+// systemd creates no such directory, and no file of the image names it.
+func TestRolledBackRecordCannotBeMovedOutsideSystemd(t *testing.T) {
+	err := moveImageFromBeforeUpgrade(t, "/mnt/memory")
 	knownissue.ExpectFailure(t, "moved a rolled-back record", func(t require.TestingT) {
 		require.Error(t, err, "moved a rolled-back record")
 	})

@@ -11,6 +11,8 @@ import (
 const (
 	formatVersion = 1
 	voteTypeCount = int(protocol.VoteTimeout)
+	// minClearedFenceHeight records an override of a record that had no fence. Every release preserves the field.
+	minClearedFenceHeight = 1
 )
 
 // Record is what a validator must remember to resume voting safely.

@@ -87,15 +87,19 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // Open locks directory until Close and loads its record. A missing, unreadable or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
-// It also counts as stale while that file is unreadable.
+// It also counts as stale while that file is unreadable. Open is for commands: it also searches runtimeRoots for marks of key.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
-	return OpenWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
+	return openDirectory(fs, directory, markPath, "", runtimeRoots, key, genesis)
 }
 
 // OpenWithRuntimeDirectory is Open that keeps a second mark in runtimeDirectory, unless that is empty.
 // The directory should be in memory and outlast the process, so that no disk image includes it.
 // A later Open reads that mark too.
 func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+	return openDirectory(fs, directory, markPath, runtimeDirectory, nil, key, genesis)
+}
+
+func openDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, searchRoots []string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory s
 		bodies:       bodyStore{fs: fs, directory: directory},
 		recordFile:   slotFile{fs: fs, path: filepath.Join(directory, recordFileName), shouldPreallocate: true},
 		markFile:     markFile{fs: fs, path: markPath},
-		volatileMark: volatileMark{directory: runtimeDirectory, file: markFile{fs: fs}},
+		volatileMark: volatileMark{directory: runtimeDirectory, searchRoots: searchRoots, file: markFile{fs: fs}},
 	}
 	recordErr := s.recoverRecord()
 	if err := errors.Join(recordErr, s.bodies.recoverFiles(s.Record().GetLastBallot().Height)); err != nil {
@@ -139,7 +143,7 @@ func (s *Signer) recoverRecord() error {
 	if record == nil {
 		return nil
 	}
-	rollbackErr := s.volatileMark.checkRecord(*record)
+	rollbackErr := s.volatileMark.detectRollback(*record)
 	if step := s.volatileMark.file.step; rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
 		// A start after a reboot reads only the mark file.
 		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
@@ -324,13 +328,24 @@ func (s *Signer) OverrideFence() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	record := s.getRecordOrZero()
-	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight)
+	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight, minClearedFenceHeight)
 	record.FenceHeight, record.IsOverridden, record.IsStale = 0, true, false
 	if err := s.markFile.checkOverride(record.Record); err != nil {
 		return err
 	}
-	return s.storeRecord(record)
+	return s.storeOverride(record)
 }
+
+// storeOverride is storeRecord for a record that was just overridden. The caller holds writeMutex.
+func (s *Signer) storeOverride(record storedRecord) error {
+	if err := s.storeRecord(record); err != nil {
+		return err
+	}
+	return s.volatileMark.lowerForOverride(loadedRecord{storedRecord: s.getRecordOrZero(), binding: s.recordFile.binding})
+}
+
+// WasOverridden reports whether the record has ever been overridden, even if Record.IsOverridden has ended.
+func (s *Signer) WasOverridden() bool { return s.getRecordOrZero().clearedFenceHeight != 0 }
 
 // DiscardVotes is OverrideFence that also forgets the recorded ballots, lock and bodies, so that the
 // key can sign their heights again. The operator abandons the blocks that they belong to.
@@ -345,8 +360,8 @@ func (s *Signer) DiscardVotes() error {
 		return fmt.Errorf("discard block bodies: %w", err)
 	}
 	// If the record was lost, only the volatile mark has the height that precedesOverride needs.
-	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.file.step.Height)
-	return s.storeRecord(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight})
+	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.file.step.Height, minClearedFenceHeight)
+	return s.storeOverride(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight})
 }
 
 // SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -16,15 +17,22 @@ const (
 	runtimeDirectoryFileName = "runtime-directory"
 	originSuffix             = ".origin"
 	originFormat             = "%d %d\n"
+	// maxRuntimeDirectoryDepth reaches /run/user/1000/nerova/alpha, the directory of a templated user unit.
+	maxRuntimeDirectoryDepth = 4
 )
+
+// runtimeRoots are the directories in which a command searches for marks. systemd creates every RuntimeDirectory below /run.
+var runtimeRoots = []string{"/run", "/dev/shm"}
 
 // volatileMark is a copy of the mark that lasts until a reboot. It shows that a volume was rolled back
 // together with its mark file. It only adds evidence, so none of its errors stops a vote.
 type volatileMark struct {
-	// directory is empty in a command, which only reads the mark of the node.
+	// directory is empty in a command, which writes the mark of the node only in lowerForOverride.
 	directory string
-	file      markFile
-	origin    markOrigin
+	// searchRoots is empty in a node.
+	searchRoots []string
+	file        markFile
+	origin      markOrigin
 }
 
 // markOrigin describes the record that the writer of a volatileMark stored last.
@@ -47,6 +55,10 @@ func (m *volatileMark) open(key protocol.PublicKey, genesis protocol.Hash, signe
 		m.file.path = filepath.Join(cmp.Or(string(storedDirectory), defaultRuntimeDirectory), name)
 		_ = m.file.load(key)
 	}
+	m.loadOrigin()
+}
+
+func (m *volatileMark) loadOrigin() {
 	contents, _ := vfs.ReadFile(m.file.fs, m.file.path+originSuffix)
 	_, _ = fmt.Sscanf(string(contents), originFormat, &m.origin.birthTimeNs, &m.origin.clearedFenceHeight)
 }
@@ -69,13 +81,63 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 	return record.checkReaches(m.file.step, m.file.path)
 }
 
+// detectRollback is checkRecord for this mark and for those below searchRoots, because an image may
+// name no runtime directory, or an earlier one. The first mark that is ahead of record replaces m.
+func (m *volatileMark) detectRollback(record loadedRecord) error {
+	if err := m.checkRecord(record); err != nil {
+		return err
+	}
+	for _, root := range m.searchRoots {
+		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
+			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
+			_ = other.file.load(record.publicKey)
+			other.loadOrigin()
+			if err := other.checkRecord(record); err != nil {
+				m.file.path, m.file.step, m.origin = path, other.file.step, other.origin
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findFiles returns the paths of fileName in directory and in up to depth levels of its readable subdirectories.
+func findFiles(fs vfs.FS, directory, fileName string, depth int) (paths []string) {
+	names, _ := fs.List(directory)
+	for _, name := range names {
+		if path := filepath.Join(directory, name); name == fileName {
+			paths = append(paths, path)
+		} else if depth > 0 {
+			paths = append(paths, findFiles(fs, path, fileName, depth-1)...)
+		}
+	}
+	return paths
+}
+
+// lowerForOverride lowers the mark to record, which was just overridden, if the node could not
+// tell that the override followed the mark. That is the case on a file system without birth times.
+func (m *volatileMark) lowerForOverride(record loadedRecord) error {
+	if m.checkRecord(record) == nil {
+		return nil
+	}
+	file, err := m.file.fs.Open(m.file.path, vfs.ReadWrite)
+	if err == nil {
+		writable := markFile{file: file}
+		err = errors.Join(writable.write(mark{record.publicKey, record.getHighestStep()}), writable.close())
+	}
+	if err != nil {
+		return fmt.Errorf("the mark %s is at height %d and would fence the validator again; delete it before the node starts: %w", m.file.path, m.file.step.Height, err)
+	}
+	return nil
+}
+
 // precedesOverride reports whether a command has overridden record since the node wrote the mark.
 // Every process moves the record to a new file, so that of an image is not newer than the origin.
 func (m *volatileMark) precedesOverride(record loadedRecord) bool {
 	// A copy is in a new file, but its binding names the original. Releases before 4 store no binding.
-	birthTimeNs := cmp.Or(record.binding.record.BirthTimeNs, record.readFrom.BirthTimeNs)
+	birthTimeNs := record.binding.record.BirthTimeNs
 	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 {
-		return record.IsOverridden
+		return false
 	}
 	// A vote of an earlier release clears IsOverridden, but keeps clearedFenceHeight.
 	return birthTimeNs > m.origin.birthTimeNs &&

@@ -194,3 +194,23 @@ func moveImageFromBeforeUpgrade(t *testing.T, unitDirectory string) error {
 func TestRecordRolledBackToBeforeTheUpgradeCannotBeMoved(t *testing.T) {
 	require.ErrorContains(t, moveImageFromBeforeUpgrade(t, "/run/nerova"), "stale")
 }
+
+func TestRolledBackRecordCannotBeMovedWithAnotherRuntimeDirectory(t *testing.T) {
+	for _, directory := range []string{"/run/other", "/run/nerova/alpha", "/run/user/1000/nerova/alpha", "/dev/shm/nerova"} {
+		require.ErrorContains(t, moveImageFromBeforeUpgrade(t, directory), "stale", directory)
+	}
+}
+
+func TestCommandDetectsAnImageThatNamesAnEarlierRuntimeDirectory(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.MkdirAll(newDirectory)))
+	image := fs.CloneImage()
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
+	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
+	require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
+	require.NoError(t, openSigner(t, fs).Defect())
+	require.ErrorIs(t, openSigner(t, image).Defect(), ErrRestored)
+}

@@ -1,0 +1,73 @@
+package signer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Release 3 stores no fileBinding, and the birth time of a copy does not date the override.
+func TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	value := codec.Encode(storedRecord{Record: Record{Ballots: signer.Record().Ballots, IsOverridden: true}, publicKey: testKey.PublicKey(), genesis: testGenesis})
+	slots := slices.Concat(encodeSlot(value, fileBinding{}, 0, minSlotSize), encodeSlot(value, fileBinding{}, 1, minSlotSize))
+	require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, slots))
+	fileCopy := fs.Clone()
+	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(9)))
+	copyRuntimeDirectory(t, fs, fileCopy)
+	signer = openWithVolatileMark(t, fileCopy)
+	require.ErrorIs(t, signBallot(signer, newPrevote(9)), ErrFenced)
+	require.NoError(t, signer.Close())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+}
+
+func TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes(t *testing.T) {
+	for _, override := range []func(*Signer) error{(*Signer).OverrideFence, (*Signer).DiscardVotes} {
+		// memfs reports birth times, so store the origin that a file system without them produces.
+		closeWithoutBirthTime := func(signer *Signer) {
+			require.NoError(t, signer.Close())
+			signer.volatileMark.writeOrigin(markOrigin{clearedFenceHeight: signer.volatileMark.origin.clearedFenceHeight})
+		}
+		fs, signer := createWithVolatileMark(t)
+		closeWithoutBirthTime(signer)
+		signer = openSigner(t, fs)
+		require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+		image := fs.CloneImage()
+		signer = openWithVolatileMark(t, fs)
+		require.NoError(t, signBallot(signer, newPrevote(6)))
+		closeWithoutBirthTime(signer)
+		copyRuntimeDirectory(t, fs, image)
+
+		signer = openWithVolatileMark(t, image)
+		require.ErrorIs(t, signBallot(signer, newBallot(6, 0, protocol.VotePrevote, 2)), ErrFenced)
+		closeWithoutBirthTime(signer)
+
+		signer = openSigner(t, image)
+		require.NoError(t, errors.Join(override(signer), signer.Close()))
+		require.NoError(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), "a new override ends the fence")
+	}
+}
+
+func TestUpgradeAfterRelease4AbandonedBlocksIsNotFenced(t *testing.T) {
+	// Release 4 takes the cleared height from the record, which a restore may have left behind the mark.
+	for _, clearedHeight := range []uint64{3, 5} {
+		for _, hasVoted := range []bool{false, true} {
+			fs, _ := createWithVolatileMark(t)
+			fs.Kill()
+			record := storedRecord{Record: Record{IsOverridden: true}, publicKey: testKey.PublicKey(), genesis: testGenesis, clearedFenceHeight: clearedHeight}
+			recordFile, highWater := slotFile{fs: fs, path: recordPath}, markFile{fs: fs, path: markPath}
+			require.NoError(t, errors.Join(recordFile.write(codec.Encode(record)), highWater.open(record.publicKey), highWater.write(mark{publicKey: record.publicKey})))
+			if hasVoted {
+				signAsRelease4(t, fs, newPrevote(4))
+			}
+			require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(5)))
+		}
+	}
+}
