@@ -31,6 +31,7 @@ type Completed struct{ FenceHeight uint64 }
 type SigningRecord interface {
 	HasRecord() bool
 	IsUnconfirmedCopy() bool
+	WasOverridden() bool
 	Record() signer.Record
 	Covers(ballot protocol.Ballot) bool
 }
@@ -52,8 +53,10 @@ type Guard struct {
 	isRecordStale bool
 	// isOverridden means that the operator accepts the risk of forgotten votes.
 	isOverridden bool
-	// forgottenBallot is, under an override, the latest own ballot that the record lacks.
+	// forgottenBallot is, under or after an override, the latest own ballot that the record lacks.
 	forgottenBallot protocol.Ballot
+	// abandonedBallots holds the ballot in each peer's first reply, if it satisfied isAbandonedVote.
+	abandonedBallots map[protocol.PublicKey]protocol.Ballot
 	// maxForgottenHeight bounds the votes of earlier processes, once isComplete.
 	maxForgottenHeight uint64
 	fenceHeight        uint64
@@ -71,6 +74,7 @@ func NewGuard(config Config) *Guard {
 		config:        config,
 		isRecordStale: !config.Signer.HasRecord() || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight,
 		replyHeights: map[protocol.PublicKey]uint64{}, lastVotes: map[protocol.PublicKey]*protocol.Vote{},
+		abandonedBallots: map[protocol.PublicKey]protocol.Ballot{},
 	}
 }
 
@@ -112,17 +116,33 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 		// The handshake does not bound the votes of an abandoned chain, which a peer returns at its first contact.
 		if g.isOverridden && !hasReplied && !g.config.Signer.Covers(vote.Ballot) {
 			g.maxForgottenHeight = max(g.maxForgottenHeight, vote.Height)
+		} else if !hasReplied && g.isAbandonedVote(vote.Ballot, reply.Height) {
+			g.abandonedBallots[sender] = vote.Ballot
+			if vote.CompareStep(g.forgottenBallot) > 0 {
+				g.forgottenBallot = vote.Ballot
+			}
 		}
-		effects = g.HandleOwnBallot(vote.Ballot)
+		if vote.Ballot != g.abandonedBallots[sender] {
+			effects = g.HandleOwnBallot(vote.Ballot)
+		}
 	}
 	return append(effects, effect.Wake{At: now})
+}
+
+// isAbandonedVote reports whether an override that has ended explains ballot, which a peer at peerHeight
+// returned. A vote on the current chain is at most two heights above the peers that committed its parent.
+func (g *Guard) isAbandonedVote(ballot protocol.Ballot, peerHeight uint64) bool {
+	lastHeight := max(peerHeight, g.config.Signer.Record().GetLastBallot().Height)
+	return !g.isOverridden && g.config.Signer.WasOverridden() && ballot.Height > max(g.maxForgottenHeight, 2) && ballot.Height-2 > lastHeight
 }
 
 // HandleOwnBallot compares a ballot that this node's key verifiably signed with the signing record.
 func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 	switch {
 	case g.config.Signer.Covers(ballot):
-	case ballot.Height > g.GetMaxForgottenHeight():
+	case ballot.Height > g.GetMaxForgottenHeight(),
+		// Once an override has ended, an abandoned ballot excuses no lower one.
+		g.isComplete && !g.isOverridden && ballot.Height > g.maxForgottenHeight:
 		return effect.List{effect.Halt{Mode: nodeinfo.ModeDuplicateKey, Reason: fmt.Sprintf(
 			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round)}}
 	case g.isOverridden && ballot.CompareStep(g.forgottenBallot) > 0:
