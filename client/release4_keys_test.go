@@ -47,6 +47,11 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 	_, err = ledger.CancelPayment(t.Context(), swap, key)
 	require.ErrorIs(t, err, ErrOutcomeUnknown, "release 4 may have paid")
 	require.NotEmpty(t, c.nodes[0].ListReceived(), "the cancel is submitted")
+	id, err := payment.ParseID(swap.ID)
+	require.NoError(t, err)
+	submitted, err := payment.Decode(c.nodes[0].ListReceived()[0].Body())
+	require.NoError(t, err)
+	require.Equal(t, payment.Payment{Kind: "cancel", Account: owner, Key: id.Key()}, submitted)
 
 	_, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
 	require.NoError(t, err)

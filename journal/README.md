@@ -325,6 +325,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [submit-ignored-closed-keys](submit-ignored-closed-keys.md): `transaction submit` paid although a related key was closed.
 - [submit-omitted-release-4-search](submit-omitted-release-4-search.md): `transaction submit` paid an ID that a statement showed as paid.
 - [submit-required-a-proven-read](submit-required-a-proven-read.md): `transaction submit` failed without a proven read of the state.
+- [surplus-cancel-signature-refused](surplus-cancel-signature-refused.md): A settlement refused the external signatures that the manual asks for.
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
 - [tests-starved-under-the-race-detector](tests-starved-under-the-race-detector.md): Two tests failed when they lacked CPU time.

@@ -170,9 +170,7 @@ func printDraft(command *cobra.Command, draft *offline.Draft) error {
 	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
 	report.paymentReport = describePayment(draft.Payment, draft.Assets)
 	report.Signers = describeSigners(draft.Body.Signers, draft.HasSignature)
-	for _, cancel := range draft.Release4Cancels {
-		report.CancelDigests = append(report.CancelDigests, cancel.Body.ComputeID().Digest())
-	}
+	report.CancelDigests = draft.ListCancelDigests()
 	return printResult(command, report, func(w io.Writer) {
 		fmt.Fprintf(w, "Transaction:\t%s\nValid:\tfrom %s to %s\n", id, formatUnixMs(report.ValidFromMs), formatUnixMs(report.ExpiryMs))
 		report.writeText(w)

@@ -145,11 +145,14 @@ func (d *Draft) Sign(key protocol.Signer) error {
 }
 
 // AddSignature adds a signer's signature of the digest of the transaction or of one of its cancels.
+// It ignores their signature of another payer's cancel, because the list of digests names no signers.
 func (d *Draft) AddSignature(signature protocol.Signature) error {
 	for _, draft := range d.listDrafts() {
-		for _, signer := range draft.Body.Signers {
+		for _, signer := range d.Body.Signers {
 			if signer.Verify(draft.Body.ComputeID().Digest(), signature) {
-				draft.signatures[signer] = signature
+				if slices.Contains(draft.Body.Signers, signer) {
+					draft.signatures[signer] = signature
+				}
 				return nil
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -108,6 +109,10 @@ func TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment(t *testing.T) {
 	require.ErrorContains(t, addCancel("rent", ""), "is not release 4's key")
 	require.ErrorContains(t, addCancel("swap", "other contents"), "is not release 4's key")
 	require.NoError(t, addCancel("swap", ""))
+	surplus, err := testKey.SignDigest(draft.Release4Cancels[0].Body.ComputeID().Digest())
+	require.NoError(t, err)
+	require.NoError(t, draft.AddSignature(surplus), "an external signer signs every listed digest")
+	require.False(t, draft.Release4Cancels[0].HasSignature(testKey.PublicKey()))
 
 	signedCopy, err := reloadDraft(t, draft)
 	require.NoError(t, err)
@@ -120,4 +125,10 @@ func TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, cancel.VerifySignatures())
 	require.Equal(t, payment.Payment{Kind: "cancel", Account: other, Key: payment.DeriveRelease4Key("swap", original, "")}, draft.Release4Cancels[0].Payment)
+	require.Equal(t, []protocol.Hash{cancel.ID().Digest()}, draft.ListCancelDigests())
+
+	cancelDraft, err := NewDraft(protocol.NewBody(template.Body.Genesis, 1, 1, keyed.Cancel{Key: id.Key()}, testKey.PublicKey()), template.proof)
+	require.NoError(t, err)
+	require.NoError(t, cancelDraft.InheritRelease4Cancel(draft.Release4Cancels[0]))
+	require.Empty(t, cancelDraft.ListCancelDigests(), "an inherited cancel accepts no signature")
 }

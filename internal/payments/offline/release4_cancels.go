@@ -183,3 +183,11 @@ func (d *Draft) listDrafts() []*Draft {
 	}
 	return drafts
 }
+
+// ListCancelDigests returns the digests of the cancels whose signatures AddSignature accepts.
+func (d *Draft) ListCancelDigests() (digests []protocol.Hash) {
+	for _, cancel := range d.listDrafts()[1:] {
+		digests = append(digests, cancel.Body.ComputeID().Digest())
+	}
+	return digests
+}
