@@ -16,4 +16,4 @@ The first version reserved at every yes. A model that tested it found that two o
 
 **What remains.** Earlier builds, an explicit `--reserve-percent`, and a command without `--wait`, a token that may submit or the home of one of the operator's validators reserve nothing. Neither does a reservation cover a stop more than about 20 s after the answer. The reserve for one other operator still applies then.
 
-**Tests.** `TestThreeOperatorsAreNotToldToRestartAtOnce` and `TestCanRestartAnswersWithoutAReservation`. `TestThreeOperatorsWithoutKeysAreNotToldToRestartAtOnce` is expected to fail.
+**Tests.** `TestThreeOperatorsAreNotToldToRestartAtOnce`, `TestOnlyTwoOfThreeConcurrentReservationsAreApproved` and `TestCanRestartAnswersWithoutAReservation`. The first once measured how long the commands took, which a slow machine satisfies by itself; it now compares the block times of the reservations. `TestThreeOperatorsWithoutKeysAreNotToldToRestartAtOnce` and `TestStopAfterAnExpiredReservationKeepsAQuorum` are expected to fail.

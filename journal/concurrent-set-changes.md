@@ -25,4 +25,4 @@ The cost, only while another change is open, is a second signature, one more blo
 
 The first version signed the approval before the announcement. A model that tested it with a signer that needed 65 s saw the approval expire during the second signature. The command now checks, commits the announcement, signs the approval, and checks again (`TestApprovalIsSignedAfterItsAnnouncementCommits`). Both signatures must fit in `--timeout`.
 
-**What remains.** Commands of earlier builds do not announce (`TestUnannouncedApprovalsKeepAQuorum` is expected to fail). Nor does an approval whose check ran before the second proposal existed. That matters only if such approvals of over a third of the power stay in flight while the second is proposed and approved with the same keys.
+**What remains.** Commands of earlier builds do not announce (`TestUnannouncedApprovalsKeepAQuorum` is expected to fail). Nor does an approval whose check ran before the second proposal existed. That matters only if such approvals of over a third of the power stay in flight while the second is proposed and approved with the same keys (`TestApprovalsInFlightDuringAnotherProposalKeepAQuorum` is expected to fail).

@@ -10,4 +10,4 @@
 
 **Cost.** With short blocks, a follower's answer can be up to 2 s behind a height that it knows of, which is within the promised age. A node whose round trip exceeds that, and a validator whose round trip spans two blocks, are still never current.
 
-**Test.** `TestFollowerWithALeaseMayTrailByAFewShortBlocks` fails without the fix. `TestValidatorThatTrailsByOneRoundTripIsCurrent` is expected to fail.
+**Test.** `TestFollowerWithALeaseMayTrailByAFewShortBlocks` fails without the fix. `TestValidatorThatTrailsByOneRoundTripIsCurrent` and `TestFollowerThatTrailsByTwoBlocksAndTwoSecondsIsCurrent` are expected to fail.

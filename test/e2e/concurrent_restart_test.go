@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,19 +13,46 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/upgrade"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 const noReservationWarning = "nothing was reserved"
+
+// listReservationAges returns the age in block time of each key's last reservation, in ascending order.
+// A command ends at its approval, so that reservation is the approved one. The highest head of members dates them.
+func listReservationAges(t *testing.T, network *consortium, members []*member) []time.Duration {
+	t.Helper()
+	var head protocol.Header
+	var ledger *client.Client
+	for _, node := range members {
+		nodeClient := network.newClient(nil, node)
+		checkpoint, err := nodeClient.GetCheckpoint(t.Context())
+		require.NoError(t, err)
+		if checkpoint.Header.Height > head.Height {
+			head, ledger = checkpoint.Header, nodeClient
+		}
+	}
+	ages := map[protocol.PublicKey]time.Duration{}
+	for block, err := range ledger.StreamBlocks(t.Context(), client.BlockRange{From: 1, To: head.Height}) {
+		require.NoError(t, err)
+		for _, transaction := range block.Transactions {
+			if transaction.Format().Kind == protocol.KindSignal && protocol.ReadSignal(codec.NewReader(transaction.Payload())).Counter == 0 {
+				ages[transaction.Signer(0)] = time.Duration(head.TimeMs-block.Header.TimeMs) * time.Millisecond
+			}
+		}
+	}
+	return slices.Sorted(maps.Values(ages))
+}
 
 // At most two of seven equal operators may stop, so the third waits until a reservation has expired.
 func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
 	t.Parallel()
 	network, founders := foundConsortium(t, 7, latestRelease, setSlowBlocks)
 	waitUntilAllLive(founders...)
-	checkpoint, err := network.newClient(nil, founders[0]).GetCheckpoint(t.Context())
-	require.NoError(t, err)
 	var group sync.WaitGroup
 	for _, founder := range founders[:3] {
 		group.Go(func() {
@@ -34,20 +62,22 @@ func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
 		})
 	}
 	group.Wait()
-	require.Greater(t, time.Since(time.UnixMilli(int64(checkpoint.Header.TimeMs))), upgrade.ReservationLifetime)
+	ages := listReservationAges(t, network, founders[:3])
+	require.Len(t, ages, 3)
+	require.Greater(t, ages[2]-ages[0], upgrade.ReservationLifetime, "three approved reservations overlap")
 }
 
 func TestOperatorWithoutAVotingKeyRespectsReservations(t *testing.T) {
 	t.Parallel()
 	network, founders := foundConsortium(t, 7, latestRelease, setSlowBlocks)
 	waitUntilAllLive(founders...)
-	checkpoint, err := network.newClient(nil, founders[0]).GetCheckpoint(t.Context())
-	require.NoError(t, err)
 	require.NoError(t, os.Remove(config.KeyPath(founders[2].home)))
 	for _, founder := range founders[:3] {
 		founder.captureStreams(0, "upgrade", "can-restart", "--wait")
 	}
-	require.Greater(t, time.Since(time.UnixMilli(int64(checkpoint.Header.TimeMs))), upgrade.ReservationLifetime)
+	ages := listReservationAges(t, network, founders[:3])
+	require.Len(t, ages, 2)
+	require.Greater(t, ages[1], upgrade.ReservationLifetime, "both reservations are still valid")
 }
 
 func TestCanRestartAnswersWithoutAReservation(t *testing.T) {

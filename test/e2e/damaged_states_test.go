@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 func TestValidatorsWithDifferentDamagedPagesRepairEachOther(t *testing.T) {
@@ -30,11 +31,17 @@ func TestValidatorsWithDifferentDamagedPagesRepairEachOther(t *testing.T) {
 		_, damage := state.Verify(vfs.OS, directory)
 		require.ErrorIs(t, damage, state.ErrCorrupt)
 		require.NoError(t, datadir.RequestSnapshot(n.getHome(index), damage.Error()))
-		// With the balances, a validator could instead rebuild its state from genesis.
+		// With the balances, a validator could instead rebuild its state from genesis, after the
+		// delay that TestRebuildDoesNotPreemptAMutualRepair requires.
 		editConfig(t, n.getHome(index), func(settings *config.Config) { settings.GenesisBalances = "" })
 	}
 	require.NoError(t, n.Start())
 	for index := range 2 {
 		n.waitForLogLine(index, "loaded a snapshot")
+	}
+	n.applyAction(scenario.Kill, 0, 1)
+	for index := range 2 {
+		_, err := state.Verify(vfs.OS, config.StateDirectory(n.getHome(index)))
+		require.NoError(t, err, "validator %d", index)
 	}
 }
