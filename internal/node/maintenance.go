@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,7 @@ func (n *Node) startMaintenance() {
 	n.loop.workers.Go(func() {
 		repairer := history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger)
 		repairer.UnarchivedDirectory = n.snapshots.UnarchivedDirectory
+		repairer.ShouldFetchHistory = n.mayHaveMissedTransition
 		repairer.Run(ctx, n.network.retainer.ShouldBackfill)
 	})
 	n.loop.workers.Go(func() { history.ScrubLog(ctx, log, n.logger) })
@@ -102,6 +104,10 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 				status.NetworkHeight = max(status.NetworkHeight, peer.Height)
 			}
 		}
+	} else if transitions, _ := n.network.fetcher.GetHistory(); awaitsValidators(mode) && transitions.GetLatest().Header.Height > n.chain.Log().Height() {
+		// Validators that were removed together confirm each other's head. A certified transition refutes them.
+		status = n.GetStatus()
+		status.NetworkHeight = transitions.GetLatest().Header.Height
 	}
 	if status.NetworkHeight <= status.Header.Height {
 		*monitor = catchup.Monitor{}
@@ -118,6 +124,23 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	if reason := monitor.FindSnapshotReason(settings, status.Peers, stateSize); reason != "" {
 		n.loop.stop(fmt.Errorf("%w: %s", errSnapshotNeeded, reason))
 	}
+}
+
+// awaitsValidators reports whether a node in mode expects its next block from the validators of its head.
+func awaitsValidators(mode nodeinfo.Mode) bool {
+	return mode == nodeinfo.ModeStarting || mode == nodeinfo.ModeFenced || mode == nodeinfo.ModeVoting
+}
+
+// mayHaveMissedTransition reports whether the node is not current, and a peer claims to have pruned its next block.
+// That claim alone must not cause a snapshot, because the node cannot resume until a peer offers one.
+func (n *Node) mayHaveMissedTransition() bool {
+	if availability := n.availability.Load(); !awaitsValidators(availability.Mode) || n.loop.Now() < availability.CurrentUntil {
+		return false
+	}
+	status := n.GetStatus()
+	return slices.ContainsFunc(status.Peers, func(peer nodeinfo.Peer) bool {
+		return peer.IsConnected && peer.EarliestHeight > status.Header.Height+1
+	})
 }
 
 // mayHaveLostBlocks reports whether the signing record is missing or stale, or shows a block above the log.

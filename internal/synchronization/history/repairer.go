@@ -20,12 +20,16 @@ const (
 	// A failed attempt may have written most of a block file, so a long one is repeated rarely.
 	retryDelayFactor   = 10
 	maxAddedRetryDelay = 10 * time.Minute
+	// historyQueryInterval separates the queries that ShouldFetchHistory causes.
+	historyQueryInterval = 10 * time.Second
 )
 
 // Repairer removes the damage of a block log, and completes that of an archive.
 type Repairer struct {
 	// UnarchivedDirectory may be set before Run. Its files supply the blocks that no peer does.
 	UnarchivedDirectory string
+	// ShouldFetchHistory may be set before Run. While it returns true, Run keeps the fetcher's transitions up to date.
+	ShouldFetchHistory func() bool
 
 	log         *blocklog.Log
 	fetcher     *snapshot.Fetcher
@@ -45,11 +49,15 @@ func NewRepairer(genesis protocol.Checkpoint, log *blocklog.Log, fetcher *snapsh
 
 // Run repairs the log of a running node until ctx ends. It backfills while shouldBackfill returns true.
 func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
-	var retryAt time.Time
+	var retryAt, queryAt time.Time
 	var delay time.Duration
 	// Blocks that no node holds cause the same error for ever.
 	var loggedError string
 	periodic.RunTask(ctx, tickInterval, func() {
+		if r.ShouldFetchHistory != nil && time.Now().After(queryAt) && r.ShouldFetchHistory() {
+			_, _ = r.fetcher.FetchHistory(ctx, r.transitions.verified) // The next query retries a failure.
+			queryAt = time.Now().Add(historyQueryInterval)
+		}
 		if r.logDamage(); time.Now().Before(retryAt) {
 			return
 		}

@@ -1,0 +1,17 @@
+# Two removed validators kept each other from catching up
+
+**Found by** a model that read the code. Another then showed it on real processes.
+
+**Symptom.** Governance removed two validators that were cut off. Afterwards they reached each other, and one validator that had pruned their next block. Both stayed at their old height for 90 s, until one was stopped.
+
+**Cause.** Each counted the other as confirming its head, so the peer that was ahead was [no majority](isolated-validator-never-snapshots.md).
+
+**Fix.** A node that is not current asks for the transitions while a peer claims to have pruned its next block. A certified transition above its log proves that it is behind, and the usual rule then selects a snapshot. Both validators of the original case now catch up.
+
+Ignoring stalled validators was rejected. During a loss of the quorum, one false height would then make all remaining validators wait for a snapshot that no node offers.
+
+**Cost.** One query of every peer each 10 s in that state.
+
+**Test.** `TestValidatorsThatMissedATransitionTogetherLoadASnapshot` fails without the fix.
+
+**No wrong answer.** We suspected that such a pair also serves its old state as current. Two removed validators that had held 80% of the power answered none of 3,525 reads while they reached only each other: running on, restarted, restored from backups, restored from file copies, or with empty data directories.
