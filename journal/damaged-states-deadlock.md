@@ -24,7 +24,7 @@ No node could then resume, so the deadlock remained.
 
 Fetching single pages from a stopped peer by their hash would need no common height, and discard nothing. An experiment refuted it: after two restarts each, two validators had savepoints at heights 11 and 15 and no equal page in their small states. A replay needs the root and the pages that blocks change, and those differ between savepoints. The peer could supply them only by a replay to that exact height, which needs its own damaged pages.
 
-**What failed.** A model that tested the fix restarted the nodes during the repair, and added space after a failure. Neither began another rebuild, because it depended on this process's first error and ran once. It now follows every failed verification, after a pause as long as the last attempt. A node that may run on its state waits 30 s first, or the rebuild would preempt the mutual repair.
+**What failed.** A model that tested the fix restarted the nodes during the repair, and added space after a failure. Neither began another rebuild, because it depended on this process's first error and ran once. It now follows every failed verification, after a pause as long as the last attempt. A node that may run on its state waits 30 s first, or the rebuild would preempt the mutual repair (`TestRebuildDoesNotPreemptAMutualRepair`).
 
 **Cost.** Space for a second state, and the time of a full replay. If no node has every block, the genesis balances and that space, the network still needs a backup.
 

@@ -14,6 +14,6 @@ Removing those validators from `missing` was rejected: after a rollback, the lin
 
 **Test.** `TestMissingLinkToAValidatorWithoutRoutingIsDescribed` and `TestRestartCountsMissingLinksOfValidatorsThatCannotRelay`.
 
-**What remains.** A link between release 3 and another uncorrected build is reported by neither end. Counting every such link as missing would refuse each restart of a network that still needs release 3, and so prevent its upgrade.
+**What remains.** A link between release 3 and another uncorrected build is reported by neither end. Counting every such link as missing would refuse each restart of a network that still needs release 3, and so prevent its upgrade. `TestRestartCountsAnUnreportedMissingLinkToRelease3` is expected to fail.
 
 Three operators who ask at once have [their own entry](concurrent-restart-questions.md).
