@@ -6,7 +6,7 @@
 
 **Cause.** Each send queue, each cache and the catch-up window had only its own fixed bound.
 
-**Fix.** The queues share a quarter of the heap's budget. Beyond it each bulk or sync queue keeps an equal part of another tenth, so stalled peers cannot exclude the others, and the node closes the largest sessions that receive less than 64 KiB of a write in 3 s. The consensus lane counts toward the total but is never refused for it. The caches shrink in proportion to what the limit leaves beside the minimum heap, and the catch-up window takes at most a fifth of the heap.
+**Fix.** The queues share a quarter of the heap's budget. Beyond it each bulk or sync queue keeps an equal part of another tenth, so stalled peers cannot exclude the others, and the node closes the largest sessions that receive less than 64 KiB of a write in 3 s. The consensus lane counts toward the total but is never refused for it. The caches shrink in proportion to what the limit leaves beside the minimum heap, and the catch-up window takes at most a fifth of the heap. Its minimum of four blocks shrinks to what fits half of the heap, and at least one. Before the first reply it assumes 40 MiB a block, because the first four requests would otherwise cause the same peak. That matters only for a heap below 320 MiB, and was not run on real processes.
 
 | Rejected | Why |
 |---|---|
@@ -17,8 +17,8 @@
 
 **Cost.** While the shared part is full, a stalled peer with a large backlog must reconnect, and slow readers delay large replies to others. Under a limit below about 2 GiB, more reads miss the caches.
 
-**What remains.** Candidates' bodies, received messages and the four blocks of the smallest catch-up window have no share of their own. They count toward the live heap, so the node refuses payments, but blocks near the 40 MiB limit can still exceed a heap of a few hundred MiB. A node cannot refuse a block that a quorum commits.
+**What remains.** The catch-up window is sized for the last block, so large blocks that follow small ones overfill it. Sizing it for the largest block would leave two requests under a heap of 512 MiB, and slow every catch-up. Candidates' bodies and received messages have no share of their own. They count toward the live heap, so the node refuses payments, but blocks near the 40 MiB limit can still exceed a heap of a few hundred MiB. A node cannot refuse a block that a quorum commits.
 
 The shared part is not divided fairly. With six followers on 1 Mbit/s and a limit of 400 MiB, five made progress, and the sixth got no block in 100 s.
 
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.
+**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit`, `TestDownloadWindowFitsASmallMemoryLimit`, `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestFirstDownloadWindowFitsTheHeapAtAnyBlockSize`. `TestDownloadWindowFitsTheHeapIfLargeBlocksFollowSmallOnes` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.

@@ -9,13 +9,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func TestDownloadWindowOfLargeBlocksFitsTheHeap(t *testing.T) {
-	const heapSize, blockSize = 128 << 20, 36 << 20
+// The window is sized for the last block, and the size of a requested block is unknown until it arrives.
+func TestDownloadWindowFitsTheHeapIfLargeBlocksFollowSmallOnes(t *testing.T) {
+	const heapSize, previousBlockSize, blockSize = 128 << 20, 1 << 20, 36 << 20
 	downloader := NewDownloader(func() bool { return false })
-	downloader.heapSize, downloader.lastBlockSize = heapSize, blockSize
-	for index := range byte(maxWindowBlocks) {
-		downloader.SetPeerRange(protocol.PublicKey{index + 1}, 1, 100, 0)
-	}
+	downloader.heapSize, downloader.deliveryCount, downloader.lastBlockSize = heapSize, maxWindowBlocks, previousBlockSize
+	downloader.SetPeerRange(protocol.PublicKey{1}, 1, 100, 0)
 
 	requestedSize := len(downloader.PlanRequests(0, 1)) * blockSize
 	require.Positive(t, requestedSize)
