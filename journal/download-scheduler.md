@@ -49,6 +49,6 @@ Progress through 49 MB and lost sessions, one run each, with BBR, no added delay
 | 200, then 4 after 12 MB | 4 MiB | 60,000 | 69% in 80 s, 9 lost in 90 s | 87 s, 5 lost |
 | 200, then 4 after 12 MB | 4 MiB | 1,500 | 84% in 90 s, 1 lost | 82 s, 1 lost |
 
-Requests that precede a drop of the rate cannot be withdrawn, so those sessions still reset. At 1 Gbit/s, 343 MB took 2.80 to 2.81 s before and 2.81 to 2.82 s after, in three runs each. Beside ten other experiments, 49 MB took 0.6 to 1.2 s before and 0.8 to 2.0 s after. The window needs six round trips to reach 32.
+Requests that precede a drop of the rate cannot be withdrawn, so those sessions still reset. `TestSnapshotKeepsItsSessionsWhenTheLinkSlowsDown` is expected to fail: after a drop from 200 to 2 Mbit/s, its simulated link queues 16 to 20 s of chunks, and a session closes after 8 s of silence. At 1 Gbit/s, 343 MB took 2.80 to 2.81 s before and 2.81 to 2.82 s after, in three runs each. Beside ten other experiments, 49 MB took 0.6 to 1.2 s before and 0.8 to 2.0 s after. The window needs six round trips to reach 32.
 
 A period of 1 s did as well at 4 to 20 Mbit/s. We chose 2 s because the window grows only while a reply takes less than the period, and a new connection needs about seven round trips for a chunk, which is 1.4 s at 200 ms. Catch-up does not use the window, because those round trips would delay every restart.
