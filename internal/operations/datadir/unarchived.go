@@ -155,23 +155,24 @@ func (p *restorePlan) addUnarchivedFiles() error {
 }
 
 // mergeUnarchivedFiles adds the staged files to those of home. It replaces no different file, so it needs no commit.
+// It skips those that home has abandoned, which the node moves back if its log descends from them.
 func mergeUnarchivedFiles(home string) error {
 	files, err := listUnarchivedFiles(getStagingHome(home))
 	for index := 0; index < len(files) && err == nil; index++ {
-		err = files[index].MoveTo(config.UnarchivedDirectory(home))
+		var isAbandoned bool
+		if isAbandoned, err = files[index].IsAbandonedIn(config.UnarchivedDirectory(home)); err == nil && !isAbandoned {
+			err = files[index].MoveTo(config.UnarchivedDirectory(home))
+		}
 	}
 	return err
 }
 
-// moveAbandonedFiles moves the unarchived files with a block after lastHeight to a subdirectory, which
+// moveAbandonedFiles moves the unarchived blocks after lastHeight to a subdirectory, which
 // is neither served nor backed up. They would hide the blocks that the kept chain has at those heights.
 func moveAbandonedFiles(home string, lastHeight uint64) error {
-	directory := config.UnarchivedDirectory(home)
-	files, err := blocklog.ListPrunedFiles(vfs.OS, directory)
+	files, err := blocklog.ListPrunedFiles(vfs.OS, config.UnarchivedDirectory(home))
 	for _, file := range files {
-		if log, openErr := file.Open(); file.FirstHeight > lastHeight || (openErr == nil && log.Height() > lastHeight) {
-			err = errors.Join(err, file.MoveTo(filepath.Join(directory, "abandoned")))
-		}
+		err = errors.Join(err, file.AbandonAfter(lastHeight))
 	}
 	return err
 }

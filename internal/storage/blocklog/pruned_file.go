@@ -94,11 +94,21 @@ func (f PrunedFile) WithDirectory(directory string) PrunedFile {
 
 // MoveTo durably moves the file to archiveDirectory. Like Prune, it replaces no different file.
 func (f PrunedFile) MoveTo(archiveDirectory string) error {
+	_, err := f.moveFile(archiveDirectory)
+	return err
+}
+
+// moveFile is MoveTo that also returns the file at its new path.
+func (f PrunedFile) moveFile(archiveDirectory string) (PrunedFile, error) {
 	if err := f.fs.MkdirAll(archiveDirectory); err != nil {
-		return err
+		return f, err
 	}
-	err := (&Log{fs: f.fs}).moveBlockFile(f.GetPath(), filepath.Join(archiveDirectory, f.name.String()))
-	return errors.Join(err, f.fs.SyncDirectory(archiveDirectory))
+	l, moved, preferredPath := &Log{fs: f.fs}, f.WithDirectory(archiveDirectory), filepath.Join(archiveDirectory, f.name.String())
+	path, err := l.selectArchivePath(f.GetPath(), preferredPath)
+	if err == nil {
+		moved.suffix, err = strings.TrimPrefix(path, preferredPath), l.moveBlockFile(f.GetPath(), path)
+	}
+	return moved, errors.Join(err, f.fs.SyncDirectory(archiveDirectory))
 }
 
 // Remove deletes the file.

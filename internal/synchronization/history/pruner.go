@@ -37,6 +37,7 @@ type pruner struct {
 	// firstArchivedHeight is that of the last observation, and has been since backfilledAt.
 	firstArchivedHeight uint64
 	backfilledAt        time.Time
+	chainCheck          chainCheck
 }
 
 // advance has one caller at a time.

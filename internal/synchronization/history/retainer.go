@@ -88,7 +88,12 @@ func (r *Retainer) Run(ctx context.Context) {
 		return r.pruneUntilCanceled(ctx, belowHeight, directory)
 	}
 	// Pruning waits for a backup, and the measurements must not.
-	workers.Go(func() { periodic.RunTask(ctx, tickInterval, func() { r.pruner.advance(r.latest.Load()) }) })
+	workers.Go(func() {
+		periodic.RunTask(ctx, tickInterval, func() {
+			r.pruner.separateAbandonedBlocks(ctx, 0)
+			r.pruner.advance(r.latest.Load())
+		})
+	})
 	periodic.RunTask(ctx, tickInterval, func() {
 		if err := r.updateObservation(); err != nil {
 			r.config.Logger.Error("cannot measure the disk space", "error", err)
@@ -102,6 +107,9 @@ func (r *Retainer) pruneUntilCanceled(ctx context.Context, belowHeight uint64, d
 	extents := r.config.Log.ListExtents()
 	for index := 1; index < len(extents) && extents[index].FirstHeight <= belowHeight && ctx.Err() == nil; index++ {
 		height := extents[index].FirstHeight
+		if r.pruner.separateAbandonedBlocks(ctx, height); ctx.Err() != nil {
+			break
+		}
 		if err := r.config.Prune(height, directory); err != nil || r.config.Log.ListExtents()[0].FirstHeight < height {
 			return err
 		}

@@ -92,12 +92,7 @@ func (c *cluster) startNode(retention nodeinfo.Retention, operator string, varia
 	var err error
 	n.log, err = blocklog.Open(n.fs, "/blocks", blocklog.Options{BlockFileSize: 1500})
 	require.NoError(c.t, err)
-	for height := uint64(1); height <= blockCount; height++ {
-		require.NoError(c.t, n.log.Append(&blocklog.Record{CertifiedHeader: protocol.CertifiedHeader{
-			Header:      protocol.Header{Height: height, TimeMs: height * uint64(time.Hour.Milliseconds()), ProposerIndex: variant},
-			Certificate: protocol.Certificate{Ballot: protocol.Ballot{Height: height, Type: protocol.VotePrecommit, Round: uint32(c.nodeCount)}},
-		}}))
-	}
+	appendBlocks(c.t, n.log, blockCount, variant, uint32(c.nodeCount))
 	totalSize := n.fs.UsedSize() * 5 / 4
 	n.Retainer, err = NewRetainer(Config{
 		Log: n.log, Self: wire.ArchiveID{Operator: operator, PublicKey: n.key}, Retention: retention, RetainedBlocks: 80,
@@ -113,6 +108,21 @@ func (c *cluster) startNode(retention nodeinfo.Retention, operator string, varia
 	}
 	c.workers.Go(func() { n.Run(c.ctx) })
 	return n
+}
+
+// appendBlocks extends log through lastHeight. Logs with the same variant have the same headers.
+func appendBlocks(t *testing.T, log *blocklog.Log, lastHeight uint64, variant uint16, round uint32) {
+	for height := log.Height() + 1; height <= lastHeight; height++ {
+		header := protocol.Header{Height: height, TimeMs: height * uint64(time.Hour.Milliseconds()), ProposerIndex: variant}
+		if height > 1 {
+			parent, err := log.ReadHeader(height - 1)
+			require.NoError(t, err)
+			header.ParentHash = parent.Header.ComputeHash()
+		}
+		require.NoError(t, log.Append(&blocklog.Record{CertifiedHeader: protocol.CertifiedHeader{
+			Header: header, Certificate: protocol.Certificate{Ballot: protocol.Ballot{Height: height, Type: protocol.VotePrecommit, Round: round}},
+		}}))
+	}
 }
 
 func setLink(a, b *testNode, isConnected bool) {
