@@ -97,3 +97,48 @@ func TestBlockStreamReportsADenialAlthoughANodeLags(t *testing.T) {
 		})
 	}
 }
+
+// refusingBlockService refuses block streams with message while remainingRefusals lasts.
+type refusingBlockService struct {
+	nerovav1connect.LedgerServiceClient
+	message           string
+	remainingRefusals *atomic.Int64
+}
+
+func (s refusingBlockService) StreamBlocks(ctx context.Context, request *nerovav1.StreamBlocksRequest) (*connect.ServerStreamForClient[nerovav1.StreamBlocksResponse], error) {
+	if s.remainingRefusals.Add(-1) >= 0 {
+		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "%s", s.message)
+	}
+	return s.LedgerServiceClient.StreamBlocks(ctx, request)
+}
+
+// Node 0 rejects every request, and the other two are unavailable beyond RetryTimeout.
+func TestBlockStreamReportsARejectedTokenAlthoughTwoNodesLag(t *testing.T) {
+	t.Parallel()
+	const lagging, halted = "node status is catching_up: height is 0 of 900", "node status is starting: no quorum"
+	for name, test := range map[string]struct {
+		messages [2]string
+		expected error
+	}{
+		"both nodes lag":          {[2]string{lagging, lagging}, errDenied},
+		"one node reports a halt": {[2]string{lagging, halted}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var remainingRefusals atomic.Int64
+			remainingRefusals.Store(2)
+			c := newCluster(t, 3)
+			c.commitBlocks(1)
+			ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
+			ledger.endpoints[0].service = denyingService{ledger.endpoints[0].service, errDenied}
+			for index, e := range ledger.endpoints[1:] {
+				e.service = refusingBlockService{e.service, test.messages[index], &remainingRefusals}
+			}
+			var streamErr error
+			for _, err := range ledger.StreamBlocks(t.Context(), BlockRange{From: 1, To: 1}) {
+				streamErr = err
+			}
+			require.ErrorIs(t, streamErr, test.expected)
+		})
+	}
+}

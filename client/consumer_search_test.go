@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
@@ -87,5 +89,51 @@ func TestSearchForAMintContinuesAfterADeniedRecipient(t *testing.T) {
 		missingKeys := map[protocol.IdempotencyKey]uint64{key: 5}
 		require.NoError(t, ledger.searchEarlierConsumers(t.Context(), search, missingKeys, func(keyConsumer) error { return nil }))
 		require.Empty(t, missingKeys)
+	}
+}
+
+// blockTimeoutService ends its first block stream with the error of a timeout.
+type blockTimeoutService struct {
+	nerovav1connect.LedgerServiceClient
+	callCount int
+}
+
+func (s *blockTimeoutService) StreamBlocks(ctx context.Context, request *nerovav1.StreamBlocksRequest) (*connect.ServerStreamForClient[nerovav1.StreamBlocksResponse], error) {
+	if s.callCount++; s.callCount == 1 {
+		return nil, errNoBlock
+	}
+	return s.LedgerServiceClient.StreamBlocks(ctx, request)
+}
+
+func TestStatementReplacesATimedOutBlockOnlyIfItHasEveryKey(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasEntry            bool
+		statementError      error
+		expectedStreamCount int
+	}{
+		"the statement has the key":   {true, nil, 1},
+		"the statement omits the key": {false, nil, 2},
+		"the node has no index":       {false, protocol.NewRefusal(protocol.RefusalNotIndexed, "test"), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, payer, key := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1}), protocol.IdempotencyKey{Series: [16]byte{1}}
+			blocks := c.commitStatementBlock(payer, keyed.Transfer{Transfer: protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1)}, Details: keyed.Details{Key: key}})
+			ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Hour})
+			service := &blockTimeoutService{LedgerServiceClient: ledger.endpoints[0].service}
+			ledger.endpoints[0].service = service
+			statementService{latest: c.CommitBlock(apitest.BlockOptions{}), editPage: func(_ *nerovav1.GetStatementRequest, page *nerovav1.GetStatementResponse) error {
+				if test.hasEntry {
+					page.Blocks = blocks
+				}
+				return test.statementError
+			}}.installAt(ledger.endpoints[0])
+
+			consumers, err := ledger.readConsumers(t.Context(), consumerSearch{account: payer.PublicKey().Address(), keys: []protocol.IdempotencyKey{key}, heights: BlockRange{From: 1, To: 1}})
+			require.NoError(t, err)
+			require.Contains(t, consumers, key)
+			require.Equal(t, test.expectedStreamCount, service.callCount)
+		})
 	}
 }

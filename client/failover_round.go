@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"nerova.example/ledger/protocol"
 )
+
+// catchingUpMessage begins the "unavailable" refusal of a node that trails its peers.
+const catchingUpMessage = "node status is catching_up"
 
 // failoverRound summarizes one failed call at each endpoint, to distinguish a halt from nodes that lag.
 type failoverRound struct {
@@ -15,6 +19,8 @@ type failoverRound struct {
 	denial  error
 	// unavailableCount is the number of refusals that WithHaltTolerance tolerates.
 	unavailableCount int
+	// catchingUpCount is the number of those refusals that have catchingUpMessage.
+	catchingUpCount int
 	// isAwaitingBlock means that a node accepted the request, and may yet send the block.
 	isAwaitingBlock bool
 }
@@ -26,7 +32,13 @@ func (r *failoverRound) addFailure(e *endpoint, err error, options requestOption
 	case errors.Is(err, errNoBlock):
 		r.isAwaitingBlock = true
 	case options.isWaitingForNetwork(err):
-		r.unavailableCount++
+		r.addUnavailability(err)
+	}
+}
+
+func (r *failoverRound) addUnavailability(err error) {
+	if r.unavailableCount++; strings.Contains(err.Error(), catchingUpMessage) {
+		r.catchingUpCount++
 	}
 }
 
@@ -47,7 +59,8 @@ func (r *failoverRound) explainTimeout(failure error) error {
 	return fmt.Errorf("%w; %s", r.denial, failure.Error())
 }
 
-// canBeHalted is false if a node that denies the request is current, or if only one node is unavailable beside such nodes.
+// canBeHalted is false if a node that denies the request is current, or if beside such nodes
+// only one is unavailable, or all that are unavailable are catching up.
 func (c *Client) canBeHalted(ctx context.Context, round failoverRound) bool {
 	if len(round.deniers) == 0 || round.isAwaitingBlock {
 		return true
@@ -56,8 +69,8 @@ func (c *Client) canBeHalted(ctx context.Context, round failoverRound) bool {
 		if _, _, err := c.fetchLatestHeader(ctx, e, 0); err == nil {
 			return false
 		} else if hasRefusalCode(e.wrapError(err), protocol.RefusalUnavailable) {
-			round.unavailableCount++
+			round.addUnavailability(err)
 		}
 	}
-	return round.unavailableCount > 1
+	return round.unavailableCount > max(1, round.catchingUpCount)
 }

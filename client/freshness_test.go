@@ -108,8 +108,17 @@ func TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers(t *testing.T) {
 	_, ledger := newTrustingClient(t, 999, 5)
 	_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
 	require.ErrorContains(t, err, "no other listed node confirms")
+	require.ErrorContains(t, err, "it has another value", "the dispute causes the error, and not a failure of the other node")
 	c, ledger := newTrustingClient(t, 999, 5, 5)
 	requireBalance(t, ledger, 5)
+	c.servers[0].Stop()
+	requireBalance(t, ledger, 5)
+	c.servers[1].Stop()
+	_, err = ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
+	requireRefusal(t, protocol.RefusalUnavailable, err)
+
+	// The only node that answers suffices if at most two are listed.
+	c, ledger = newTrustingClient(t, 999, 5)
 	c.servers[0].Stop()
 	requireBalance(t, ledger, 5)
 }

@@ -46,12 +46,22 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutcomeUnknown, "a payment requires the status of release 4's key")
 	_, err = ledger.CancelPayment(t.Context(), swap, key)
 	require.ErrorIs(t, err, ErrOutcomeUnknown, "release 4 may have paid")
-	require.NotEmpty(t, c.nodes[0].ListReceived(), "the cancel is submitted")
+	// The fake network executes nothing, so the ID is closed if a block has the owner's successful cancel of its key.
 	id, err := payment.ParseID(swap.ID)
 	require.NoError(t, err)
-	submitted, err := payment.Decode(c.nodes[0].ListReceived()[0].Body())
-	require.NoError(t, err)
-	require.Equal(t, payment.Payment{Kind: "cancel", Account: owner, Key: id.Key()}, submitted)
+	var canceledKeys []protocol.IdempotencyKey
+	for block, err := range ledger.StreamBlocks(t.Context(), BlockRange{To: c.nodes[0].GetLastHeader().Header.Height}) {
+		require.NoError(t, err)
+		for index, transaction := range block.Transactions {
+			contents, err := payment.Decode(transaction.Body())
+			require.NoError(t, err)
+			require.Equal(t, "cancel", contents.Kind)
+			require.Equal(t, owner, contents.Account)
+			require.Equal(t, protocol.ResultSucceeded, block.Results[index].Code)
+			canceledKeys = append(canceledKeys, contents.Key)
+		}
+	}
+	require.Equal(t, []protocol.IdempotencyKey{id.Key()}, canceledKeys)
 
 	_, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
 	require.NoError(t, err)
