@@ -232,6 +232,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [liveness-limits](liveness-limits.md): Liveness bugs that remain, and why.
 - [local-month-ids](local-month-ids.md): A spreadsheet could respell an ID with a non-English month.
 - [log-reader-failures](log-reader-failures.md): A log reader that exits or stalls stopped a validator.
+- [low-disk-report-outlasted-link](low-disk-report-outlasted-link.md): A report of a low disk outlasted its link.
 - [marker-deposits-not-refunded](marker-deposits-not-refunded.md): Deposits of a killed run of release 3 were not refunded.
 - [memory-high-ignored](memory-high-ignored.md): The memory budget ignored `memory.high`.
 - [migration-omitted-rows](migration-omitted-rows.md): A migration omitted an unpaid row, or exported an invalid ID.
@@ -274,6 +275,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [relayed-clock-offset-saturates](relayed-clock-offset-saturates.md): A clock that was over a day off stopped payments if a link was relayed.
 - [release-4-draft-reported-canceled](release-4-draft-reported-canceled.md): A transaction file of release 4 reported a paid ID as canceled.
 - [release-4-transaction-files](release-4-transaction-files.md): A transaction file of release 4 paid an ID again.
+- [removed-validators-confirm-each-other](removed-validators-confirm-each-other.md): Two removed validators kept each other from catching up.
 - [reordered-settlement-with-plain-key](reordered-settlement-with-plain-key.md): A settlement with a plain key paid again with reordered legs.
 - [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
 - [repeated-command-with-receipt](repeated-command-with-receipt.md): A repeated payment failed on its own receipt file.
