@@ -21,8 +21,4 @@
 
 The shared part is not divided fairly. With six followers on 1 Mbit/s and a limit of 400 MiB, five made progress, and the sixth got no block in 100 s. We considered two changes, and ran neither. Extra space for the first message of an empty queue would raise the bound from 35% to at least 45% of a small heap, which risks a crash to avoid a delay. Limiting backlogs to half of the shared part would let stalled peers keep that half, because sessions close only once the whole part is full.
 
-<<<<<<< ours
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit`, `TestDownloadWindowFitsASmallMemoryLimit`, `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestFirstDownloadWindowFitsTheHeapAtAnyBlockSize`. `TestDownloadWindowFitsTheHeapIfLargeBlocksFollowSmallOnes` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.
-=======
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestCandidateBlocksFitTheHeap`, `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.
->>>>>>> theirs
+**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit`, `TestDownloadWindowFitsASmallMemoryLimit`, `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestFirstDownloadWindowFitsTheHeapAtAnyBlockSize`. `TestCandidateBlocksFitTheHeap`, `TestDownloadWindowFitsTheHeapIfLargeBlocksFollowSmallOnes` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.
