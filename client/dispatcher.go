@@ -237,6 +237,8 @@ func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
 	reason := "no node answered"
 	if s.refusal != nil {
 		reason = s.refusal.Error()
+	} else if failure := d.endpoints[s.options.endpointIndex].failure; isPermanent(failure) {
+		reason = failure.Error()
 	}
 	d.finishSubmission(s, nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, reason))
 }

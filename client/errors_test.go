@@ -28,3 +28,22 @@ func FuzzDecodeRefusal(f *testing.F) {
 		require.LessOrEqual(t, refusal.RetryAfter, maxRetryAfter)
 	})
 }
+
+func TestUnknownOutcomeNamesTheDenialOfTheToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.commitBlocks(1)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	results := submitAll(t.Context(), ledger, c.SignTransfers(1))
+	c.waitForPending(0, 1)
+	d := ledger.dispatcher
+	d.mutex.Lock()
+	ledger.endpoints[0].failure = errDenied
+	for s := range d.iterateSubmissions {
+		d.finishWithUnknownOutcome(s)
+	}
+	d.unlock()
+	err := (<-results).err
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorContains(t, err, errDenied.Error())
+}

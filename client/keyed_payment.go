@@ -169,7 +169,9 @@ func (p Payment) attachKey(operation protocol.Operation, key protocol.Idempotenc
 func convertLookupError(err error) error {
 	switch _, isRefusal := errors.AsType[*protocol.Refusal](err); {
 	case isUnimplemented(err):
-		err = protocol.NewRefusal(protocol.RefusalFeatureNotActive, "a payment ID needs protocol version %d: %v", keyed.Version, err)
+		// A proxy's HTTP 404 and a node that has missed the upgrade give this error too.
+		refusal := protocol.NewRefusal(protocol.RefusalFeatureNotActive, "a payment ID needs protocol version %d: %v", keyed.Version, err)
+		err = &InconclusiveRefusalError{Code: refusal.Code, description: refusal.Error()}
 	case isRefusal:
 		// Wrapped, the refusal of a read would state that the payment has not executed.
 		err = fmt.Errorf("%w: look up earlier payments: %s", ErrOutcomeUnknown, err.Error())

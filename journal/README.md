@@ -185,6 +185,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [deferred-votes-of-abandoned-chain](deferred-votes-of-abandoned-chain.md): Early votes of an abandoned chain stopped a validator.
 - [denial-skipped-the-key-check](denial-skipped-the-key-check.md): A denied read made `transaction submit` pay twice.
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
+- [denied-submission-said-no-answer](denied-submission-said-no-answer.md): A denied submission said that no node answered.
 - [earlier-build-left-release-4-key](earlier-build-left-release-4-key.md): Release 4 paid an ID although this build had reported it closed.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
 - [emptied-account-cancels-throttled](emptied-account-cancels-throttled.md): A payment file that emptied its account ran at 100 rows a second.
@@ -239,6 +240,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [minority-clocks-set-block-time](minority-clocks-set-block-time.md): Wrong clocks on less than a quorum committed a wrong block time.
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
 - [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
+- [missing-lookup-was-a-final-refusal](missing-lookup-was-a-final-refusal.md): A proxy's HTTP 404 made a payment ID read as refused.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
 - [offline-cancel-of-release-4-file](offline-cancel-of-release-4-file.md): An offline cancel succeeded for a paid ID.

@@ -172,7 +172,9 @@ func selectPaymentKey(command *cobra.Command, ledger *client.Client, sender prot
 	operations, err := contents.listOperations(command, ledger, sender)
 	for _, operation := range operations {
 		cancel, err := ledger.PrepareCancel(command.Context(), client.Payment{ID: id, From: sender, Operation: operation, Reference: contents.details.reference})
-		if err != nil || cancel.Key != key {
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			return key, &pendingTransactionError{key: key, cause: err}
+		} else if err != nil || cancel.Key != key {
 			return cancel.Key, err
 		}
 	}

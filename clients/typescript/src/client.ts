@@ -4,7 +4,13 @@ import { runSubmissions } from "./batch.js";
 import { findCancelAsset, selectAccountSigners, type StateReader } from "./cancels.js";
 import { createKeyQuery, readCurrentState, type StateQuery } from "./current-state.js";
 import { encodeBytes32, hexToBytes } from "./encoding.js";
-import { ApiError, OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
+import {
+  ApiError,
+  InconclusiveRefusalError,
+  OutcomeUnknownError,
+  RefusalError,
+  requireInRange,
+} from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
@@ -436,7 +442,10 @@ export class Client {
 
 /** Gives the error of a read the meaning of those of submitTransaction. */
 function throwLookupError(cause: unknown): never {
+  // A proxy's HTTP 404 and a node that has missed the upgrade give this error too.
   if (cause instanceof ApiError && cause.status === "unimplemented")
-    throw new RefusalError("feature_not_active", `a payment ID needs protocol version 4: ${cause.message}`);
+    throw new InconclusiveRefusalError(
+      new RefusalError("feature_not_active", `a payment ID needs protocol version 4: ${cause.message}`),
+    );
   throw new OutcomeUnknownError(`look up earlier payments: ${cause}`, { cause });
 }

@@ -450,6 +450,16 @@ test("a statement omits the reference that releases 3 and 4 reject", async (cont
   assert.equal((await client.getStatement({ address, reference: "rent" })).next.height, 8n);
 });
 
+test("a missing key lookup leaves the outcome of a payment ID unknown", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const client = createClient(network, [await network.startNode({ latest })], {
+    attemptTimeoutMs: 60_000,
+    timeoutMs: 120_000,
+  });
+  await assert.rejects(client.payOnce("rent", transfer, [payer]), { refusalCode: "feature_not_active" });
+});
+
 test("the refusals of one response share their state reads", async (context) => {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
