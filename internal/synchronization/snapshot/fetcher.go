@@ -106,6 +106,14 @@ func (f *Fetcher) fetchOfferedRecord(ctx context.Context, height uint64, include
 	})
 }
 
+// fetchPrunedRecord asks the peers whose log starts above height. Unlike FetchRecord, it omits
+// those that refused the last query, which have not been compared with the checkpoint.
+func (f *Fetcher) fetchPrunedRecord(ctx context.Context, height uint64) (*blocklog.Record, error) {
+	return f.fetchRecordFrom(ctx, height, true, func(key protocol.PublicKey) bool {
+		return height < f.lastQuery.Load().sources[key].EarliestHeight
+	})
+}
+
 func (f *Fetcher) fetchRecordFrom(
 	ctx context.Context, height uint64, includesTransactions bool, isSource func(protocol.PublicKey) bool,
 ) (record *blocklog.Record, err error) {

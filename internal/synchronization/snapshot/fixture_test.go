@@ -33,6 +33,8 @@ const (
 	shortHistory, longHistory = 36, 420
 	// manyBalances gives several chunks.
 	manyBalances = 100_000
+
+	unarchivedDirectory = "/blocks/unarchived"
 )
 
 // source is a generated chain in memory.
@@ -177,7 +179,7 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 					client.HandleMessage(key, reply.(wire.SnapshotMessage))
 				}
 			}), func(error) {})
-			serversByKey[key] = server
+			serversByKey[key], server.UnarchivedDirectory = server, unarchivedDirectory
 			servers.Go(func() { server.Run(ctx) })
 			client.HandlePeerChange(key, true)
 		}

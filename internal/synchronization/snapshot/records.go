@@ -156,7 +156,7 @@ func (c *Client) streamRecords(
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		lastHeight := target.Header.Height
+		lastHeight, canSkipBlocks := target.Header.Height, c.settings.CanSkipBlocksAfter(firstHeight-1)
 		var pending []chan recordOutcome
 		var parent *protocol.CertifiedHeader
 		for height := firstHeight; height <= lastHeight; height++ {
@@ -165,6 +165,9 @@ func (c *Client) streamRecords(
 				pending = append(pending, outcome)
 				workers.Go(func() {
 					record, err := c.fetchOfferedRecord(ctx, next, includesTransactions)
+					if errors.Is(err, ErrNoSource) && includesTransactions && !canSkipBlocks {
+						record, err = c.fetchPrunedRecord(ctx, next)
+					}
 					outcome <- recordOutcome{record, err}
 				})
 			}
