@@ -13,6 +13,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
@@ -31,7 +32,22 @@ func (n *agedNetwork) startAlone(index int) {
 
 func TestFullValidatorFeedsTheArchivesThatItWaitsFor(t *testing.T) {
 	t.Parallel()
+	requireCatchUpFromFullValidator(t, createAgedNetwork(t, testAccounts))
+}
+
+func TestFullValidatorServesUnarchivedBlocksToANewArchive(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(network.getHome(1)), blocklog.Options{})
+	require.NoError(t, err)
+	require.NoError(t, log.Prune(log.Height(), config.UnarchivedDirectory(network.getHome(1))))
+	require.Greater(t, log.EarliestHeight(), uint64(1))
+	require.NoError(t, log.Close())
+	requireCatchUpFromFullValidator(t, network)
+}
+
+func requireCatchUpFromFullValidator(t *testing.T, network *agedNetwork) {
+	t.Helper()
 	network.moveToSmallVolume(1, 0)
 	network.startAlone(1)
 	network.waitForStatus(1, isWaitingForSpace)
