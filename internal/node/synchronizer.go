@@ -86,9 +86,10 @@ func (s *Synchronizer) open() error {
 	log := s.storage.log
 	s.stateHeight, s.network = readStateHeight(home, s.request), newNetwork(s.options, s.document, newEventLoop())
 	local, _ := snapshot.LoadTransitions(snapshot.NewGenesisChain(s.genesis), log) // Peers supply those after a damaged one.
+	lastStored := log.FindLastTransition()
 	s.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
 		History: local, Settings: s.options.Config.Sync, Sender: s.network, Logger: s.options.Logger,
-		HandleTransition: func() { s.network.updatePeers(s.GetSystem()) },
+		HandleTransition: func() { s.network.updatePeers(s.getAdmittedSystem(lastStored)) },
 	})
 	s.network.snapshots = snapshot.NewRecordServer(log, s.network, func(err error) {
 		s.options.Logger.Debug("refused a snapshot request", "error", err)
@@ -105,7 +106,17 @@ func (s *Synchronizer) open() error {
 	}
 	s.replica = newAbsentReplica(s.network, log)
 	s.replica.server.ReadPrunedBlock = newPrunedBlockReader(home, log)
-	return s.network.start(s.key, s.replica, s.GetSystem(), s.genesis, log)
+	return s.network.start(s.key, s.replica, s.getAdmittedSystem(lastStored), s.genesis, log)
+}
+
+// getAdmittedSystem adds the validators of lastStored to GetSystem while the verified transitions end
+// before it, because the set before a damaged transition may have retired. It only selects peers.
+func (s *Synchronizer) getAdmittedSystem(lastStored protocol.Checkpoint) *rules.System {
+	header, system := s.GetHead()
+	if lastStored.Header.Height > header.Height {
+		system.NextValidators = lastStored.NextValidators
+	}
+	return system
 }
 
 // lockedFS is for a signer whose directory the Synchronizer has locked, and keeps locked if the signer fails to open.

@@ -83,6 +83,19 @@ func (l *Log) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Chec
 	return checkpoints, nil
 }
 
+// FindLastTransition returns the latest transition whose file or record is readable, or a zero Checkpoint.
+func (l *Log) FindLastTransition() protocol.Checkpoint {
+	for _, height := range slices.Backward(l.view.Load().transitionHeights) {
+		if checkpoint, err := l.readTransition(height); err == nil {
+			return checkpoint
+		}
+		if record, err := l.ReadRecordWithoutTransactions(height); err == nil && record.NextValidators != nil {
+			return record.getCheckpoint()
+		}
+	}
+	return protocol.Checkpoint{}
+}
+
 // RestoreTransition stores checkpoint, which the caller has verified, unless its file is intact or
 // its height is not committed.
 func (l *Log) RestoreTransition(checkpoint protocol.Checkpoint) (isRestored bool, err error) {
