@@ -21,6 +21,8 @@ type challenge struct {
 	createdAt time.Time
 	// unarchived is the file that holds the blocks, or nil if they are in the log.
 	unarchived *blocklog.PrunedFile
+	// precedesLog keeps a challenge for the log from replacing this one.
+	precedesLog bool
 	// sentAt belongs to the goroutine that prunes.
 	sentAt time.Time
 	// provenOperators is a set of names.

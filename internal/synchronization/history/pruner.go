@@ -80,32 +80,46 @@ func (p *pruner) pruneBelow(height uint64, directory string) error {
 	return err
 }
 
-// deleteProvenBlockFiles is the only path on which a block file is deleted. The log precedes UnarchivedDirectory.
-func (p *pruner) deleteProvenBlockFiles(observed *observation) (err error) {
-	pending := p.pending.Load()
+// deleteProvenBlockFiles is the only path on which a block file is deleted.
+func (p *pruner) deleteProvenBlockFiles(observed *observation) (deleteErr error) {
+	pending, isLogStalled := p.pending.Load(), false
 	if pending != nil && time.Since(pending.createdAt) > challengeLifetime {
-		pending = nil
+		pending, isLogStalled = nil, pending.unarchived == nil
 	}
 	if pending != nil && pending.countProvenOperators() >= observed.RequiredOperatorCount {
-		if err := p.deleteBlockFiles(pending); err != nil {
-			return err
-		}
-		if pending.unarchived != nil {
+		if deleteErr = p.deleteBlockFiles(pending); pending.unarchived != nil {
 			pending = nil
+		} else {
+			isLogStalled = p.Log.ListExtents()[0].FirstHeight <= pending.message.FirstHeight
 		}
 	}
-	switch extents := p.listPrunableExtents(observed); {
-	case len(extents) >= 2:
-		if pending == nil || pending.unarchived != nil || pending.message.FirstHeight != extents[0].FirstHeight {
-			pending, err = newChallenge(p.Log, extents)
-		}
-	case pending == nil || pending.unarchived == nil:
-		pending, err = p.newUnarchivedChallenge(observed)
-	}
+	pending, err := p.selectChallenge(observed, pending, isLogStalled)
 	if p.pending.Store(pending); pending != nil && time.Since(pending.sentAt) >= resendInterval {
 		p.sendChallenge(pending, observed.view)
 	}
-	return err
+	return errors.Join(deleteErr, err)
+}
+
+// selectChallenge returns pending or its successor. The log precedes UnarchivedDirectory, but yields one
+// challenge to it if isLogStalled, which means that its own has expired or has removed no file.
+func (p *pruner) selectChallenge(observed *observation, pending *challenge, isLogStalled bool) (*challenge, error) {
+	if isLogStalled {
+		// An unreadable file must not discard the log's proof.
+		if created, _ := p.newUnarchivedChallenge(observed); created != nil {
+			created.precedesLog = true
+			return created, nil
+		}
+	}
+	switch extents := p.listPrunableExtents(observed); {
+	case pending != nil && pending.precedesLog:
+	case len(extents) >= 2:
+		if pending == nil || pending.unarchived != nil || pending.message.FirstHeight != extents[0].FirstHeight {
+			return newChallenge(p.Log, extents)
+		}
+	case pending == nil || pending.unarchived == nil:
+		return p.newUnarchivedChallenge(observed)
+	}
+	return pending, nil
 }
 
 func (p *pruner) deleteBlockFiles(proven *challenge) error {

@@ -90,3 +90,32 @@ func TestLostOldestBlockFileIsDamageAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestLogThatCannotBePrunedKeepsNoProvenUnarchivedFile(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n := c.validators[0]
+		require.NoError(t, n.log.Prune(10, "/blocks/unarchived"))
+		require.NotEmpty(t, n.listBlockFiles(t, "/blocks/unarchived"))
+		n.isLogRequired.Store(true)
+		c.startArchive(0)
+		c.startArchive(1)
+		time.Sleep(challengeLifetime / 2)
+		require.Greater(t, n.GetStorage().LogSize, n.GetStorage().BudgetSize)
+		require.Empty(t, n.listBlockFiles(t, "/blocks/unarchived"))
+
+		n.isLogRequired.Store(false)
+		c.requirePruning(true, n)
+	})
+}
+
+func TestUnprovenLogKeepsNoProvenUnarchivedFile(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n := c.validators[0]
+		require.NoError(t, n.log.Prune(n.log.ListExtents()[1].FirstHeight, "/blocks/unarchived"))
+		archive := c.startArchive(0)
+		require.NoError(t, archive.fs.Remove(archive.listBlockFiles(t, "/blocks")[1]))
+		c.startArchive(1)
+		time.Sleep(settlingTime)
+		require.Empty(t, n.listBlockFiles(t, "/blocks/unarchived"))
+	})
+}

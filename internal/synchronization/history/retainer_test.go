@@ -45,6 +45,8 @@ type testNode struct {
 	links sync.Map
 	// foreignSize is the space that other files occupy.
 	foreignSize atomic.Int64
+	// isLogRequired means that recovery needs every block of the log.
+	isLogRequired atomic.Bool
 }
 
 func (n *testNode) Send(message wire.Message, recipients ...protocol.PublicKey) {
@@ -55,6 +57,13 @@ func (n *testNode) Send(message wire.Message, recipients ...protocol.PublicKey) 
 	if peer, isLinked := n.links.Load(recipients[0]); isLinked {
 		peer.(*testNode).HandleMessage(n.key, decoded.(wire.ArchiveMessage))
 	}
+}
+
+func (n *testNode) pruneBlocks(belowHeight uint64, directory string) error {
+	if n.isLogRequired.Load() {
+		return nil
+	}
+	return n.log.Prune(belowHeight, directory)
 }
 
 func deriveKey(index int) protocol.PublicKey {
@@ -99,7 +108,7 @@ func (c *cluster) startNode(retention nodeinfo.Retention, operator string, varia
 		ListVolumes: func() ([]vfs.Volume, error) {
 			return []vfs.Volume{{TotalSize: totalSize, AvailableSize: max(totalSize-n.fs.UsedSize()-n.foreignSize.Load(), 0)}}, nil
 		},
-		GetValidators: func() *protocol.ValidatorSet { return c.set }, Prune: n.log.Prune, UnarchivedDirectory: "/blocks/unarchived",
+		GetValidators: func() *protocol.ValidatorSet { return c.set }, Prune: n.pruneBlocks, UnarchivedDirectory: "/blocks/unarchived",
 		Sender: n, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
