@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/platform/privilege"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
@@ -73,7 +75,9 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 			snapshot.RecordSkippedCertificates(verifier.history, keySigner, key, 1, max(result.Height, 1)-1))
 	}
 	if err == nil {
-		err = mergeUnarchivedFiles(home)
+		// The activation of an earlier release could move the symbolic link into the block directory.
+		staging := getStagingHome(home)
+		err = errors.Join(mergeUnarchivedFiles(home), os.RemoveAll(config.UnarchivedDirectory(staging)), vfs.OS.SyncDirectory(config.BlocksDirectory(staging)))
 	}
 	if err == nil {
 		err = commitRestore(home)

@@ -132,6 +132,9 @@ func removeStaging(home string, newStores ...string) error {
 		return err
 	}
 	var paths []string
+	if staged := filepath.Join(config.UnarchivedDirectory(home), stagedName); pathExists(staged) {
+		paths = append(paths, staged)
+	}
 	for _, store := range listRestoredStores(home) {
 		paths = append(paths, filepath.Join(store, stagedName), filepath.Join(store, incomingName))
 	}

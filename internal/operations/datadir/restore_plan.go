@@ -83,10 +83,18 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 
 func isBlockFileName(name string) bool { return filepath.Ext(name) == ".blocks" }
 
-// sumCopiedSize covers the files of stores.
+// listDestinations returns the directories that receive files. Each may be on its own volume.
+func (p *restorePlan) listDestinations() []string {
+	if directory := config.UnarchivedDirectory(p.home); p.sumCopiedSize(directory) > 0 {
+		return append(listRestoredStores(p.home), directory)
+	}
+	return listRestoredStores(p.home)
+}
+
+// sumCopiedSize covers the files of stores, without their subdirectories.
 func (p *restorePlan) sumCopiedSize(stores ...string) (size int64) {
 	for _, file := range p.files {
-		if !file.isLinked && slices.Contains(stores, file.store) {
+		if !file.isLinked && slices.Contains(stores, filepath.Join(file.store, file.parentName)) {
 			size += file.size
 		}
 	}
@@ -104,7 +112,7 @@ func (p *restorePlan) sumRequiredSize(store string) int64 {
 // ensureDiskSpace checks that the copies fit their volumes, and then deletes the state if it may.
 func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	stateDirectory, sizeByDevice := config.StateDirectory(p.home), map[uint64]int64{}
-	for _, store := range listRestoredStores(p.home) {
+	for _, store := range p.listDestinations() {
 		volume, err := vfs.GetVolume(store)
 		if err != nil {
 			return err
@@ -165,6 +173,11 @@ func (p *restorePlan) stageFiles(ctx context.Context) error {
 			err = errors.Join(os.Symlink(staged, link), vfs.OS.MkdirAll(staged))
 		}
 	}
+	if err == nil && slices.ContainsFunc(p.files, func(file restoredFile) bool { return file.parentName == config.UnarchivedName }) {
+		// An earlier release does not remove this directory after an interrupted restore.
+		staged := filepath.Join(config.UnarchivedDirectory(home), stagedName)
+		err = errors.Join(os.RemoveAll(staged), vfs.OS.MkdirAll(staged), os.Symlink(staged, config.UnarchivedDirectory(staging)))
+	}
 	if err == nil {
 		err = p.copyFiles(ctx)
 	}
@@ -181,13 +194,8 @@ func (p *restorePlan) stageFiles(ctx context.Context) error {
 }
 
 func (p *restorePlan) copyFiles(ctx context.Context) (err error) {
-	copiedSize, totalSize := 0, p.sumCopiedSize(listRestoredStores(p.home)...)
+	copiedSize, totalSize := 0, p.sumCopiedSize(p.listDestinations()...)
 	for _, file := range p.files {
-		if file.parentName != "" {
-			if err := vfs.OS.MkdirAll(filepath.Dir(file.getPath(stagedName))); err != nil {
-				return err
-			}
-		}
 		if file.isLinked {
 			err = os.Link(file.getPath(""), file.getPath(stagedName))
 		} else {
