@@ -8,6 +8,6 @@
 
 **Fix.** Catch-up never serves a pruned block 1.
 
-**Cost.** An empty node cannot replay from genesis at a peer that holds block 1 only in `unarchived/`.
+**Cost.** An empty node cannot replay from genesis at a peer that holds block 1 only in `unarchived/`, unless [that peer is full](new-archive-got-no-block-from-a-full-node.md).
 
 **Test.** `TestServerServesEveryUnarchivedBlockButTheFirst`.
