@@ -52,7 +52,7 @@ func (b Backup) estimateUnarchivedSize() (totalSize int64) {
 	return totalSize
 }
 
-// copyUnarchivedFiles reads the files itself, since the node never modifies one. It must follow
+// copyUnarchivedFiles reads the files itself, since the node only replaces one atomically. It must follow
 // the copy of the log, so that a file that is pruned meanwhile is in one of the two.
 func (b Backup) copyUnarchivedFiles(ctx context.Context, reservedSize int64) error {
 	if b.IsStateOnly {

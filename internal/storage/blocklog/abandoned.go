@@ -133,6 +133,8 @@ func (f *comparedFile) compareWithSegment(segment chainSegment) (conflictHeight 
 // contradicts them, and moves a file back from AbandonedName if all its blocks are ancestors of the log. Every other
 // file stays. It returns the previous paths of the moved files. An error of checkCanceled ends the work.
 func (l *Log) SeparateAbandonedBlocks(archiveDirectory string, fromHeight uint64, checkCanceled func() error) (movedPaths []string, err error) {
+	l.prunedFileMutex.Lock()
+	defer l.prunedFileMutex.Unlock()
 	files, err := l.listComparedFiles(archiveDirectory)
 	var matched []*comparedFile
 	compareFiles := func(log *Log, lastHeight uint64) {

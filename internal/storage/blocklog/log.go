@@ -100,6 +100,10 @@ type Log struct {
 	view       atomic.Pointer[view]
 
 	damage damageSet
+	// prunedDamage maps the path of a pruned file to its PrunedDamage.
+	prunedDamage sync.Map
+	// prunedFileMutex keeps a repair from replacing a pruned file during SeparateAbandonedBlocks. It follows pruneMutex.
+	prunedFileMutex sync.Mutex
 }
 
 // Open opens or creates the log and locks directory until Close. It discards a torn final record.

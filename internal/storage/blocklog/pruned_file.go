@@ -41,6 +41,7 @@ func ListPrunedFiles(fs vfs.FS, archiveDirectory string) (files []PrunedFile, er
 }
 
 // ReadPruned applies read to the files of archiveDirectory that may hold height, until one succeeds.
+// It records any damage for ListPrunedDamage.
 func ReadPruned[T any](l *Log, archiveDirectory string, height uint64, read func(*Log, uint64) (T, error)) (value T, err error) {
 	files, err := l.ListPrunedFiles(archiveDirectory)
 	files = slices.DeleteFunc(files, func(file PrunedFile) bool { return file.FirstHeight > height })
@@ -55,6 +56,7 @@ func ReadPruned[T any](l *Log, archiveDirectory string, height uint64, read func
 				return value, nil
 			}
 		}
+		l.recordPrunedDamage(file, fileErr)
 		err = errors.Join(err, fileErr)
 	}
 	return value, errors.Join(l.view.Load().newPrunedError(height), err)
@@ -84,6 +86,12 @@ func (f PrunedFile) VerifyChecksums(checkCanceled func() error) error {
 		return stored, err
 	})
 	return err
+}
+
+// MeasureSize returns the size of the file in bytes, or 0 if it cannot be opened.
+func (f PrunedFile) MeasureSize() int64 {
+	size, _ := readBlockFile(f.fs, f.GetPath(), blockFileReader.Size)
+	return size
 }
 
 // WithDirectory returns the file that has the same name in directory. It may not exist.

@@ -73,7 +73,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	m.isSpaceLow = lowSpaceReason != ""
 	blocks, view := spaces[0], peers.computeView(m.Self.PublicKey, m.isSpaceLow, m.GetValidators())
 	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, blockFileSize: blocks.computeBlockFileSize(), Storage: nodeinfo.Storage{
-		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()),
+		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()) + len(m.Log.ListPrunedDamage()),
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}

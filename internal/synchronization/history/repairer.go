@@ -26,7 +26,7 @@ const (
 
 // Repairer removes the damage of a block log, and completes that of an archive.
 type Repairer struct {
-	// UnarchivedDirectory may be set before Run. Its files supply the blocks that no peer does.
+	// UnarchivedDirectory may be set before Run. Its files supply the blocks that no peer does, and Run scrubs and repairs them.
 	UnarchivedDirectory string
 	// ShouldFetchHistory may be set before Run. While it returns true, Run keeps the fetcher's transitions up to date.
 	ShouldFetchHistory func() bool
@@ -37,6 +37,8 @@ type Repairer struct {
 	transitions transitionChecker
 	// loggedCauses holds the damage that has a log entry.
 	loggedCauses map[error]bool
+	// unarchivedRetries has the path of each damaged file of UnarchivedDirectory as a key.
+	unarchivedRetries map[string]*unarchivedRetry
 }
 
 // NewRepairer returns a Repairer that obtains blocks through fetcher. One of Run and Recover may run at a time.
@@ -53,11 +55,17 @@ func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
 	var delay time.Duration
 	// Blocks that no node holds cause the same error for ever.
 	var loggedError string
+	if r.UnarchivedDirectory != "" {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		workers.Go(func() { scrubUnarchivedFiles(ctx, r.log, r.UnarchivedDirectory, r.logger) })
+	}
 	periodic.RunTask(ctx, tickInterval, func() {
 		if r.ShouldFetchHistory != nil && time.Now().After(queryAt) && r.ShouldFetchHistory() {
 			_, _ = r.fetcher.FetchHistory(ctx, r.transitions.verified) // The next query retries a failure.
 			queryAt = time.Now().Add(historyQueryInterval)
 		}
+		defer r.repairUnarchivedFile(ctx) // The repairs of the log take precedence.
 		if r.logDamage(); time.Now().Before(retryAt) {
 			return
 		}

@@ -34,7 +34,7 @@ func ScrubLog(ctx context.Context, log *blocklog.Log, logger *slog.Logger) {
 	periodic.RunTask(ctx, scrubPause, func() {
 		extents := log.ListExtents()
 		totalSize := sumSizes(extents)
-		throttle := newThrottle(ctx, min(max(totalSize/int64(scrubPeriod/time.Second), minScrubBytesPerSecond), maxScrubBytesPerSecond))
+		throttle := newScrubThrottle(ctx, totalSize)
 		start := rand.IntN(len(extents) + 1)
 		for _, extent := range slices.Concat(extents[start:], extents[:start]) {
 			startedAt := time.Now()
@@ -52,6 +52,11 @@ func ScrubLog(ctx context.Context, log *blocklog.Log, logger *slog.Logger) {
 			}
 		}
 	})
+}
+
+// newScrubThrottle returns the throttle of one pass over totalSize bytes of block files.
+func newScrubThrottle(ctx context.Context, totalSize int64) func(size int64) error {
+	return newThrottle(ctx, min(max(totalSize/int64(scrubPeriod/time.Second), minScrubBytesPerSecond), maxScrubBytesPerSecond))
 }
 
 // ScrubState reads the whole state repeatedly until ctx ends, and reports each failed read.
