@@ -29,7 +29,8 @@ func OverrideFence(home string) (protocol.PublicKey, error) {
 				return err
 			} else if committedHeight > height+1 {
 				return fmt.Errorf("the high-water mark shows that block %d was committed, but the blocks in %s end at height %d; "+
-					"run the node until it has caught up, or see docs/runbooks/lost-history.md", committedHeight, home, height)
+					"run the node until it has caught up, or see docs/runbooks/lost-history.md, or docs/runbooks/divergence.md after a fork",
+					committedHeight, home, height)
 			}
 		}
 		return opened.OverrideFence()

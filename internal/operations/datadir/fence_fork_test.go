@@ -1,0 +1,28 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+)
+
+func TestRefusedOverrideLeadsToTheForkRunbook(t *testing.T) {
+	const runbookPath = "docs/runbooks/divergence.md"
+	home := createPrunedNode(t).createEmptyHome(t)
+	opened, _, err := openSigner(home)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(opened.SetFence(30), opened.Close(), os.RemoveAll(config.SignerDirectory(home))))
+
+	_, err = OverrideFence(home)
+
+	require.ErrorContains(t, err, runbookPath)
+	runbook, err := os.ReadFile("../../../" + runbookPath)
+	require.NoError(t, err)
+	require.Contains(t, string(runbook), "--abandon-blocks-after")
+	_, err = AbandonBlocks(home, 0)
+	require.NoError(t, err)
+}
