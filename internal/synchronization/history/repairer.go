@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
@@ -39,12 +40,13 @@ type Repairer struct {
 	loggedCauses map[error]bool
 	// unarchivedRetries has the path of each damaged file of UnarchivedDirectory as a key.
 	unarchivedRetries map[string]*unarchivedRetry
+	getVolume         func(path string) (vfs.Volume, error)
 }
 
 // NewRepairer returns a Repairer that obtains blocks through fetcher. One of Run and Recover may run at a time.
 func NewRepairer(genesis protocol.Checkpoint, log *blocklog.Log, fetcher *snapshot.Fetcher, logger *slog.Logger) *Repairer {
 	return &Repairer{
-		log: log, fetcher: fetcher, logger: logger,
+		log: log, fetcher: fetcher, logger: logger, getVolume: vfs.GetVolume,
 		transitions: transitionChecker{log: log, fetcher: fetcher, logger: logger, verified: snapshot.NewGenesisChain(genesis)},
 	}
 }

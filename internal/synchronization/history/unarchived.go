@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -62,7 +63,7 @@ func (r *Repairer) repairUnarchivedFile(ctx context.Context) {
 	if r.unarchivedRetries = retries; retry == nil || startedAt.Before(retry.retryAt) {
 		return
 	}
-	rewritten, err := r.log.RepairPrunedFile(selected.File, r.newSource(ctx, rewriteBytesPerSecond))
+	rewritten, err := r.rewriteUnarchivedFile(ctx, selected.File)
 	retry.delay = min(2*retry.delay+tickInterval, maxRetryDelay)
 	retry.retryAt = time.Now().Add(retry.delay + min(retryDelayFactor*time.Since(startedAt), maxAddedRetryDelay))
 	if rewritten.LastHeight > 0 {
@@ -72,4 +73,16 @@ func (r *Repairer) repairUnarchivedFile(ctx context.Context) {
 		retry.loggedError = err.Error()
 		r.logger.Error("cannot repair an unarchived file; see \"Damaged files\" in docs/history.md", "error", err)
 	}
+}
+
+// rewriteUnarchivedFile requires free space of twice the file's size, because a full volume stops the node.
+func (r *Repairer) rewriteUnarchivedFile(ctx context.Context, file blocklog.PrunedFile) (blocklog.Rewritten, error) {
+	if size := file.MeasureSize(); size > 0 {
+		if volume, err := r.getVolume(r.UnarchivedDirectory); err != nil {
+			return blocklog.Rewritten{}, err
+		} else if volume.AvailableSize < 2*size {
+			return blocklog.Rewritten{}, fmt.Errorf("the repair of %s needs %d free bytes, but its volume has %d", file.GetPath(), 2*size, volume.AvailableSize)
+		}
+	}
+	return r.log.RepairPrunedFile(file, r.newSource(ctx, rewriteBytesPerSecond))
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,9 +29,16 @@ func TestUnarchivedDamageIsCountedAndRepairedInTheBackground(t *testing.T) {
 		fetcher := snapshot.NewFetcher(snapshot.FetcherConfig{Logger: logger, History: snapshot.NewGenesisChain(genesis)})
 		repairer := NewRepairer(genesis, n.log, fetcher, logger)
 		repairer.UnarchivedDirectory = directory
+		var availableSize atomic.Int64
+		availableSize.Store(int64(len(expected)))
+		repairer.getVolume = func(string) (vfs.Volume, error) { return vfs.Volume{AvailableSize: availableSize.Load()}, nil }
 		c.workers.Go(func() { repairer.Run(c.ctx, func() bool { return false }) })
 
 		time.Sleep(2 * scrubPause)
+		require.Equal(c.t, 2, n.GetStorage().DamageCount, "a repair must not fill the volume")
+
+		availableSize.Store(1 << 20)
+		time.Sleep(2 * maxRetryDelay)
 		require.Equal(c.t, 1, n.GetStorage().DamageCount)
 		actual, err := vfs.ReadFile(n.fs, files[1].GetPath())
 		require.NoError(c.t, err)
