@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/config"
@@ -8,11 +9,17 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// headerReader is the part of *blocklog.Log that a forkCheckpoint reads.
+type headerReader interface {
+	Height() uint64
+	ReadHeader(height uint64) (protocol.CertifiedHeader, error)
+}
+
 // forkCheckpoint withholds the blocks after a fork from clients until the log leads to the
 // operator's checkpoint. Certificates cannot distinguish the abandoned chain from the kept one.
 type forkCheckpoint struct {
 	settings    config.Sync
-	log         *blocklog.Log
+	log         headerReader
 	isConfirmed atomic.Bool
 }
 
@@ -23,9 +30,13 @@ func (c *forkCheckpoint) checkChain() *protocol.Refusal {
 	}
 	if height := c.settings.CheckpointHeight; height <= c.log.Height() {
 		// As in catchup.Comparer, a pruned or skipped block contradicts nothing.
-		if stored, err := c.log.ReadHeader(height); err != nil || stored.Header.ComputeHash() == *c.settings.CheckpointBlockHash {
+		stored, err := c.log.ReadHeader(height)
+		if errors.Is(err, blocklog.ErrPruned) || (err == nil && stored.Header.ComputeHash() == *c.settings.CheckpointBlockHash) {
 			c.isConfirmed.Store(true)
 			return nil
+		}
+		if err != nil {
+			return protocol.NewRefusal(protocol.RefusalUnavailable, "this node cannot read the block of its checkpoint at height %d", height)
 		}
 	}
 	return protocol.NewRefusal(protocol.RefusalUnavailable, "this node's blocks after height %d may be abandoned, because it lacks the block of its checkpoint at height %d",

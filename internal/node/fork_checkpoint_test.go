@@ -2,11 +2,14 @@ package node
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 )
 
@@ -57,4 +60,33 @@ func TestNodeServesNoBlockAfterAForkUntilItHoldsTheCheckpoint(t *testing.T) {
 			require.NoError(t, err, "both chains share this block")
 		})
 	}
+}
+
+// fakeHeaderReader returns the zero header and readErr for each of its 10 heights.
+type fakeHeaderReader struct{ readErr error }
+
+func (*fakeHeaderReader) Height() uint64 { return 10 }
+
+func (r *fakeHeaderReader) ReadHeader(uint64) (protocol.CertifiedHeader, error) {
+	return protocol.CertifiedHeader{}, r.readErr
+}
+
+func TestReadErrorDoesNotConfirmTheForkCheckpoint(t *testing.T) {
+	t.Parallel()
+	log := &fakeHeaderReader{}
+	createCheckpoint := func(hash protocol.Hash) *forkCheckpoint {
+		return &forkCheckpoint{log: log, settings: config.Sync{CheckpointHeight: 8, CheckpointBlockHash: &hash, CheckpointCommonHeight: 5}}
+	}
+	for _, readErr := range []error{blocklog.ErrCorrupt, syscall.EIO, syscall.EMFILE} {
+		matching, conflicting := createCheckpoint(new(protocol.Header).ComputeHash()), createCheckpoint(protocol.Hash{1})
+		log.readErr = readErr
+		require.Error(t, conflicting.checkHeight(6), readErr)
+		require.Error(t, matching.checkHeight(6), readErr)
+		require.NoError(t, conflicting.checkHeight(5), "both chains share this block")
+		log.readErr = nil
+		require.Error(t, conflicting.checkHeight(6), readErr)
+		require.NoError(t, matching.checkHeight(6), readErr)
+	}
+	log.readErr = &blocklog.PrunedError{Height: 8, EarliestHeight: 9}
+	require.NoError(t, createCheckpoint(protocol.Hash{1}).checkHeight(10))
 }
