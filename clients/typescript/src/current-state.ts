@@ -5,7 +5,7 @@ import { bytesToHex, equalBytes } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 import { readStateProof } from "./state.js";
-import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
+import { runSurvey, SILENCE_TIMEOUT_MS, SURVEY_GROUP_SIZE } from "./survey.js";
 
 const OPTIONAL_CONFIRMATION_TIMEOUT_MS = 2000;
 
@@ -101,7 +101,7 @@ async function confirmBareValues(
   let usableCount = pool.listUrls().length;
   if (usableCount === 1) return;
   let isDisputed = false;
-  const compareValues = async (node: NodeConnection): Promise<void> => {
+  const compareValues = async (node: NodeConnection): Promise<string> => {
     const { values } = await fetchAnswer(pool, node, query, answer.header.height);
     const agrees = answer.values.every(
       (value, index) =>
@@ -109,6 +109,7 @@ async function confirmBareValues(
     );
     isDisputed ||= !agrees;
     requireValid(agrees, `${node.endpoint} has another value`);
+    return node.endpoint;
   };
   let failure: unknown;
   const recordFailure = (error: unknown): never => {
@@ -121,13 +122,23 @@ async function confirmBareValues(
     Math.ceil(pool.attemptTimeoutMs * 0.8),
     usableCount === 2 ? OPTIONAL_CONFIRMATION_TIMEOUT_MS : Infinity,
   );
+  const firstUrl = pool.confirmingUrl === source.endpoint ? undefined : pool.confirmingUrl;
+  const hedgeDelayMs = firstUrl ? Math.min(SILENCE_TIMEOUT_MS, pool.attemptTimeoutMs * 0.1) : undefined;
   const queries = pool.listQueries((node) => compareValues(node).catch(recordFailure), {
+    firstUrl,
     excludedUrl: source.endpoint,
     timeoutMs,
   });
-  const survey = runSurvey(queries, { groupSize: SURVEY_GROUP_SIZE, requiredCount: 1, awaitsOthers: false });
+  const survey = runSurvey(queries, {
+    groupSize: SURVEY_GROUP_SIZE,
+    hedgeDelayMs,
+    requiredCount: 1,
+    awaitsOthers: false,
+  });
   await source.waitForSharedWork(survey);
-  if ((await survey).length === 0 && (isDisputed || usableCount > 2))
+  const [confirmingUrl] = await survey;
+  pool.confirmingUrl = confirmingUrl;
+  if (confirmingUrl === undefined && (isDisputed || usableCount > 2))
     throw new Error(
       `${source.endpoint} sent a value without a proof, and no other listed node confirms it: ${failure}`,
     );

@@ -42,6 +42,8 @@ export class AttemptTimeoutError extends Error {}
 
 export class NodePool {
   readonly clock = new BlockClock();
+  /** The endpoint that was the first to confirm the latest value without a proof. */
+  confirmingUrl?: string;
   readonly #options: PoolOptions;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
@@ -229,16 +231,25 @@ export class NodePool {
     return header;
   }
 
-  /** Returns a query of each endpoint, from firstIndex on, whose timeout does not depend on any call. */
+  /**
+   * Returns a query of each endpoint, whose timeout does not depend on any call: that of firstUrl, then
+   * the others from firstIndex on.
+   */
   listQueries<T>(
     query: (node: NodeConnection) => Promise<T>,
-    { firstIndex = this.#preferredIndex, excludedUrl = "", timeoutMs = this.attemptTimeoutMs } = {},
+    {
+      firstIndex = this.#preferredIndex,
+      firstUrl = "",
+      excludedUrl = "",
+      timeoutMs = this.attemptTimeoutMs,
+    } = {},
   ): (() => Promise<T>)[] {
     const { endpoints } = this.#options;
     return [...endpoints.slice(firstIndex), ...endpoints.slice(0, firstIndex)]
       .filter(
         ({ url }, index, all) => url !== excludedUrl && all.findIndex((other) => other.url === url) === index,
       )
+      .sort((a, b) => Number(b.url === firstUrl) - Number(a.url === firstUrl))
       .map(
         ({ url, token }) =>
           () =>

@@ -1,10 +1,12 @@
 // Asks several endpoints at once, without waiting for the silent ones.
-const SILENCE_TIMEOUT_MS = 500;
+export const SILENCE_TIMEOUT_MS = 500;
 export const SURVEY_GROUP_SIZE = 4;
 
 export interface SurveyOptions {
   /** The number of queries that start together. Another group follows a failure or a silence of all. */
   groupSize: number;
+  /** If set, the first query runs alone, and the first group starts after its failure or this delay. */
+  hedgeDelayMs?: number;
   requiredCount: number;
   /** Whether the other running queries get 500 ms more once requiredCount have succeeded. */
   awaitsOthers: boolean;
@@ -30,17 +32,18 @@ export function runSurvey<T>(queries: (() => Promise<T>)[], options: SurveyOptio
       if (results.length >= options.requiredCount || startedCount >= queries.length) finishSurvey();
       else startGroup();
     };
-    const startGroup = () => {
+    const startGroup = (groupSize = options.groupSize, delayMs = SILENCE_TIMEOUT_MS) => {
       clearTimeout(timer);
-      for (const query of queries.slice(startedCount, (startedCount += options.groupSize))) {
+      for (const query of queries.slice(startedCount, (startedCount += groupSize))) {
         runningCount++;
         void query()
           .then(addResult, () => {})
           .then(endQuery);
       }
-      if (startedCount < queries.length) timer = setTimeout(startGroup, SILENCE_TIMEOUT_MS);
+      if (startedCount < queries.length) timer = setTimeout(startGroup, delayMs);
     };
-    if (queries.length > 0) startGroup();
-    else finishSurvey();
+    if (queries.length === 0) finishSurvey();
+    else if (options.hedgeDelayMs === undefined) startGroup();
+    else startGroup(1, options.hedgeDelayMs);
   });
 }
