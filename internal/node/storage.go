@@ -137,7 +137,7 @@ func openState(options Options, document *genesis.Document, log *blocklog.Log) (
 		return store, err
 	}
 	if settings := options.Config.Sync; log.EarliestHeight() > 1 || (settings.AllowSnapshots && log.Height() > settings.MinSnapshotGap) {
-		return nil, fmt.Errorf("%w: the state is missing at height %d", errSnapshotNeeded, log.Height())
+		return nil, fmt.Errorf("%w: %w at height %d", errSnapshotNeeded, datadir.ErrStateMissing, log.Height())
 	}
 	if err := importGenesisState(directory, document, options.Config.GenesisBalances); err != nil {
 		return nil, err

@@ -30,7 +30,8 @@ func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
 		return math.MaxUint64
 	}
 	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{ReadOnly: true})
-	if errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrImportIncomplete) {
+	isMissing := errors.Is(err, state.ErrNotInitialized) && request != nil && request.IsForMissingState()
+	if isMissing || errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrImportIncomplete) {
 		return math.MaxUint64
 	} else if err != nil {
 		return 0

@@ -90,6 +90,14 @@ func RequestRepair(home string) error {
 // ErrBalancesMissing is the reason for a snapshot that the node gives up while no peer offers one, to look for the file again.
 var ErrBalancesMissing = errors.New("the file that genesis_balances names is missing")
 
+// ErrStateMissing is the reason for a snapshot if the node has blocks but no state.
+var ErrStateMissing = errors.New("the state is missing")
+
+// IsForMissingState reports whether the reason is ErrStateMissing.
+func (r SnapshotRequest) IsForMissingState() bool {
+	return strings.Contains(r.Reason, ErrStateMissing.Error())
+}
+
 // CanKeepState reports whether the request found no damage in the local state, and has not begun to replace it.
 func (r SnapshotRequest) CanKeepState() bool {
 	return (r.Reason == repairReason || strings.Contains(r.Reason, ErrBalancesMissing.Error())) && r.Height == nil
@@ -98,7 +106,7 @@ func (r SnapshotRequest) CanKeepState() bool {
 // CanKeepVerifiedState reports whether the request followed a failed read of the local state or of
 // the request, and has not begun to replace it. The failure may have been transient.
 func (r SnapshotRequest) CanKeepVerifiedState() bool {
-	return (strings.Contains(r.Reason, state.ErrCorrupt.Error()) || strings.Contains(r.Reason, unreadableReason)) && r.Height == nil
+	return (strings.Contains(r.Reason, state.ErrCorrupt.Error()) || strings.Contains(r.Reason, unreadableReason) || r.IsForMissingState()) && r.Height == nil
 }
 
 // renameWithTimestamp durably appends the current time to the name of each file that exists.

@@ -17,6 +17,9 @@ func StageState(home string, build func(directory string) error) error {
 		return fmt.Errorf("%s exists, and only `nerova repair` ends a divergence", path)
 	}
 	store := config.StateDirectory(home)
+	if err := vfs.OS.MkdirAll(store); err != nil {
+		return err
+	}
 	size, err := measureStore(store)
 	if err := errors.Join(err, checkSpace(store, size, 0), vfs.OS.MkdirAll(getStagingHome(home))); err != nil {
 		return err

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+	"nerova.example/ledger/internal/testnet/knownissue"
+	"nerova.example/ledger/protocol"
+)
+
+// newSynchronizerWithoutPeers returns the Synchronizer of a sole validator with an intact genesis state.
+func newSynchronizerWithoutPeers(t *testing.T) *Synchronizer {
+	t.Helper()
+	options := Options{Home: t.TempDir(), Config: &config.Config{}, Registry: release.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}
+	key := protocol.NewKeyFromSeed([32]byte{1})
+	document := genesis.New("test", 1_000_000_000, options.Registry.Supported()[0])
+	document.AddValidator(key.PublicKey(), 1, "operator", "")
+	_, err := document.SealBalances(nil)
+	require.NoError(t, err)
+	require.NoError(t, importGenesisState(config.StateDirectory(options.Home), document, ""))
+	s := &Synchronizer{options: options, key: key, document: document, genesis: document.Checkpoint(), storage: &storage{}}
+	require.NoError(t, s.storage.openLog(options.Home, blocklog.Options{}))
+	t.Cleanup(func() { require.NoError(t, s.storage.close()) })
+	s.network = &network{fetcher: snapshot.NewFetcher(snapshot.FetcherConfig{History: snapshot.NewGenesisChain(s.genesis), Logger: options.Logger})}
+	return s
+}
+
+// runSnapshotRequest must run in a synctest bubble. It returns context.DeadlineExceeded if request is pending after 5 minutes.
+func runSnapshotRequest(t *testing.T, s *Synchronizer, request datadir.SnapshotRequest) error {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	s.request, s.stateHeight = &request, readStateHeight(s.options.Home, &request)
+	return s.loadSnapshot(ctx, s.openClient())
+}
+
+func TestMissingStateIsRebuiltWithoutPeers(t *testing.T) {
+	// Earlier builds store the same reason.
+	request := datadir.SnapshotRequest{Reason: "open data: a snapshot is needed: the state is missing at height 22"}
+	for name, removedPath := range map[string]string{"manifest": "manifest", "directory": "."} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSynchronizerWithoutPeers(t)
+				directory := config.StateDirectory(s.options.Home)
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, removedPath)))
+
+				require.NoError(t, runSnapshotRequest(t, s, request))
+				require.Equal(t, uint64(math.MaxUint64), s.stateHeight, "the node must not resume on a missing state")
+				store, err := state.Open(vfs.OS, directory, state.Options{ReadOnly: true})
+				require.NoError(t, err)
+				require.NoError(t, store.Close())
+			})
+		})
+	}
+}
+
+func TestEverySnapshotRequestEndsWithoutPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		request  datadir.SnapshotRequest
+		hasState bool
+	}{
+		"faster than a replay": {datadir.SnapshotRequest{Reason: "a snapshot is faster than replaying 60000 blocks at 9.0 blocks/s"}, true},
+		"pruned block":         {datadir.SnapshotRequest{Reason: "peers have pruned block 1"}, true},
+		"selected target":      {datadir.SnapshotRequest{Reason: state.ErrCorrupt.Error(), Height: new(uint64(7))}, false},
+		"corrected setting":    {datadir.SnapshotRequest{Reason: "genesis_balances is not set"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSynchronizerWithoutPeers(t)
+				if !test.hasState {
+					require.NoError(t, vfs.RemoveContents(vfs.OS, config.StateDirectory(s.options.Home)))
+				}
+				err := runSnapshotRequest(t, s, test.request)
+				knownissue.ExpectFailure(t, context.DeadlineExceeded.Error(), func(t require.TestingT) { require.NoError(t, err) })
+			})
+		})
+	}
+}
