@@ -149,8 +149,8 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 	if keys.release4.status == keyed.StatusConsumed || keys.current.status == keyed.StatusConsumed {
 		return operation, contents, nil
 	}
-	if account, key := c.FindRelease4Key(ctx, p); !key.IsZero() {
-		return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
+	if earlier, isFound := c.FindRelease4Payment(ctx, p); isFound {
+		return p.attachKey(payment.MoveLegToFront(p.Operation, earlier.Account), earlier.Key)
 	}
 	return operation, contents, nil
 }

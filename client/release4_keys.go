@@ -96,8 +96,10 @@ func (c *Client) cancelKeyOfPayment(ctx context.Context, contents payment.Paymen
 // findCancelAsset returns an asset for a cancel, which must name one that the account has held. The
 // payer of a settlement may receive an asset only in that settlement, and may have held none of its assets.
 func (c *Client) findCancelAsset(ctx context.Context, contents payment.Payment) (_ protocol.AssetID, isHeld bool, _ error) {
-	if contents.Kind != "settlement" {
+	if contents.Kind == "transfer" {
 		return c.SelectCancelAsset(ctx, contents.Account, contents.Legs[0].Asset), true, nil
+	} else if contents.Kind != "settlement" {
+		return contents.Legs[0].Asset, true, nil // The account issues it.
 	}
 	for _, asset := range slices.Compact(contents.ListAssets()) {
 		if value, _, err := c.GetState(ctx, protocol.ComputeBalanceKey(contents.Account, asset)); err != nil || value != nil {

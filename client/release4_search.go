@@ -10,6 +10,7 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 // The search of a statement reads backward, in growing ranges of heights. A page has the
@@ -61,10 +62,10 @@ func (s *searchCache) getStatement(address protocol.Address) *searchedStatement 
 	return s.statements[address]
 }
 
-// FindRelease4Key returns the account and key of a recent payment that release 4 made under the ID
-// of p, with any contents. A zero key proves nothing: the key hashes the contents, so only a
-// statement shows it, and nodes need not keep one. Unless p is a settlement, p.From must be set.
-func (c *Client) FindRelease4Key(ctx context.Context, p Payment) (account protocol.Address, key protocol.IdempotencyKey) {
+// FindRelease4Payment returns a recent payment that release 4 made under the ID of p, with any
+// contents. Its absence proves nothing: the key hashes the contents, so only a statement
+// shows it, and nodes need not keep one. Unless p is a settlement, p.From must be set.
+func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.Payment, isFound bool) {
 	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
 	// A limited token finds it in the statement of another payer.
 	accounts := payment.ListAuthorizingAccounts(p.Operation, p.From)
@@ -75,14 +76,21 @@ func (c *Client) FindRelease4Key(ctx context.Context, p Payment) (account protoc
 			address = mint.To
 		}
 		for _, earlier := range c.listRecentPayments(ctx, address) {
-			// A payment that does not debit the owner has another account's ID.
-			involvesOwner := earlier.Account == owner || slices.ContainsFunc(earlier.Legs, func(leg payment.Leg) bool { return leg.Debits(owner) })
-			if involvesOwner && slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) {
-				return earlier.Account, earlier.Key
+			if slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) && p.mayCorrect(earlier, owner) {
+				return earlier, true
 			}
 		}
 	}
-	return account, key
+	return payment.Payment{}, false
+}
+
+// mayCorrect reports whether p, whose ID belongs to owner, may be a correction of earlier.
+// Otherwise a counterparty has used the same ID for an unrelated payment.
+func (p Payment) mayCorrect(earlier payment.Payment, owner protocol.Address) bool {
+	current, _ := p.Operation.(settlement.Settlement)
+	return earlier.Account == owner || earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
+		return old.Debits(owner) || slices.ContainsFunc(current.Legs, func(leg settlement.Leg) bool { return old.Debits(leg.From) && old.Credits(leg.To) })
+	})
 }
 
 // FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under

@@ -154,6 +154,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
 - [archive-ignored-own-unarchived-files](archive-ignored-own-unarchived-files.md): An archive ignored the unarchived files that it had restored.
+- [archive-repair-ignored-unarchived-blocks](archive-repair-ignored-unarchived-blocks.md): An archive's state repair ignored its seed's unarchived blocks.
 - [archive-restore-transitions](archive-restore-transitions.md): A damaged transition file kept an archive from restoring.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [authority-certificate-home-commands](authority-certificate-home-commands.md): Commands with `--home` rejected an authority's certificate.
@@ -181,6 +182,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
 - [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
+- [damaged-transition-isolated-a-validator](damaged-transition-isolated-a-validator.md): A damaged transition file isolated a recovering validator.
+- [damaged-unarchived-file](damaged-unarchived-file.md): A damaged unarchived file was neither reported nor repaired.
 - [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
 - [deferred-votes-of-abandoned-chain](deferred-votes-of-abandoned-chain.md): Early votes of an abandoned chain stopped a validator.
 - [denial-skipped-the-key-check](denial-skipped-the-key-check.md): A denied read made `transaction submit` pay twice.
@@ -204,6 +207,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [follower-hides-clock-skew](follower-hides-clock-skew.md): A follower reported no clock skew.
 - [follower-relays-to-isolated-seed](follower-relays-to-isolated-seed.md): A follower relayed payments only to a seed that was cut off.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
+- [fork-runbook-override-refused](fork-runbook-override-refused.md): The fork runbook ended in a refused override.
 - [founder-declines-offers](founder-declines-offers.md): A founder that lost its data declined every offer of transitions.
 - [full-validator-served-no-blocks](full-validator-served-no-blocks.md): A full validator served no blocks to the archive that it waited for.
 - [gomemlimit-disabled-shedding](gomemlimit-disabled-shedding.md): GOMEMLIMIT disabled load shedding.
@@ -242,6 +246,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
 - [missing-lookup-was-a-final-refusal](missing-lookup-was-a-final-refusal.md): A proxy's HTTP 404 made a payment ID read as refused.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
+- [new-archive-got-no-block-from-a-full-node](new-archive-got-no-block-from-a-full-node.md): A new archive got no block from a full node.
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
 - [offline-cancel-of-release-4-file](offline-cancel-of-release-4-file.md): An offline cancel succeeded for a paid ID.
 - [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
@@ -290,6 +295,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [restore-accepted-abandoned-chain](restore-accepted-abandoned-chain.md): A restore installed an abandoned chain, and the node hung.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
 - [restore-dropped-newer-blocks](restore-dropped-newer-blocks.md): A restore dropped the last copy of newer blocks.
+- [restore-failed-with-a-separate-unarchived-volume](restore-failed-with-a-separate-unarchived-volume.md): A restore failed if the unarchived files had their own volume.
 - [restore-ignored-read-error](restore-ignored-read-error.md): A read error during a restore dropped an archive's newer blocks.
 - [restore-json-omitted-previous-files](restore-json-omitted-previous-files.md): `restore --json` named no previous files.
 - [restored-validator-old-state](restored-validator-old-state.md): A restored validator served old state as current.
@@ -317,6 +323,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
 - [slow-snapshot-offers](slow-snapshot-offers.md): A node loaded no snapshot if every offer took over 3 s.
 - [snapshot-leases](snapshot-leases.md): Peers' leases could take every snapshot slot.
+- [stalled-log-kept-unarchived-files](stalled-log-kept-unarchived-files.md): A log that could not be pruned kept the unarchived files.
 - [stalled-seed-hides-network-height](stalled-seed-hides-network-height.md): A stalled seed kept a follower from loading a snapshot.
 - [stalled-signer-held-a-call](stalled-signer-held-a-call.md): A stalled signer held a payment call without end.
 - [statement-age-without-header](statement-age-without-header.md): The Go SDK accepted an outdated statement without a header.

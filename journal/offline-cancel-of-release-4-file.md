@@ -6,7 +6,9 @@
 
 **Cause.** Only the online cancel checked which release derived the key.
 
-**Fix.** `transaction create cancel` makes the same check, and records the result in the nonce. `transaction submit` then exits with 1 after the cancel.
+**Fix.** `transaction create cancel` makes the same check, and records the result in the nonce. `transaction submit` then exits with 1 after the cancel, and advises creating the file again.
+
+**What failed.** It first advised `cancel --payment-id` with one leg. A model that tested the fix showed that this misses a settlement that release 4 has paid.
 
 **Cost.** That also applies to a file of the first build of release 5, which looks the same.
 

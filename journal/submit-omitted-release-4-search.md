@@ -6,7 +6,7 @@
 
 **Cause.** Only `transaction create` searched the statement.
 
-**Fix.** `submit` and the cancel of a file search too, and exit with 6.
+**Fix.** `submit` and the cancel of a file search too, and exit with 6. `submit` exits with 7 if the contents differ; the first fix omitted that comparison, as a model that tested it found.
 
 **Cost.** Each reads up to 800 statement entries of each payer.
 

@@ -17,8 +17,9 @@ const (
 	cancelTargetUsage = "(--transaction FILE | --from ADDRESS (--payment-id ID --to ADDRESS --amount AMOUNT | --idempotency-key SERIES:INDEX))"
 )
 
-var errOnlyRelease4KeyCanceled = errors.New("the canceled file can no longer pay, but it may have a key of release 4, so its payment ID may be paid or open: " +
-	"run 'nerova cancel' with the file's --payment-id or --idempotency-key; for the ID of a settlement, pass its lowest debited address as --from, and the contents of any leg")
+// errOnlyRelease4KeyCanceled is for a file of this build, whose creation has searched for payments of release 4.
+var errOnlyRelease4KeyCanceled = errors.New("the canceled file can no longer pay, but it has a key of release 4, so its payment ID may be paid or open: " +
+	"run 'nerova cancel --payment-id'; for a settlement, pass its lowest debited address as --from, and the contents of any leg")
 
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{

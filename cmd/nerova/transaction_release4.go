@@ -89,23 +89,25 @@ func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *off
 // generateDraftNonce marks a draft whose operation may have release 4's key of a payment ID, whose cancel leaves that ID open.
 func generateDraftNonce(command *cobra.Command, ledger *client.Client, operation protocol.Operation) (uint64, error) {
 	switch flags := command.Flags(); {
-	case flags.Changed(transactionFlag) && checkCanceledKey(command, ledger) != nil:
-		return offline.GenerateRelease4KeyNonce(), nil
+	case flags.Changed(transactionFlag):
+		if outcome := checkCanceledKey(command, ledger); outcome != nil {
+			return offline.GenerateRelease4KeyNonce(!errors.Is(outcome, errOnlyRelease4KeyCanceled)), nil
+		}
 	case flags.Changed(paymentIDFlag):
 		key, keyError := parsePaymentID(command.Flag(paymentIDFlag).Value.String())
 		contents, decodeError := payment.DecodeOperation(operation, protocol.Address{})
 		if err := errors.Join(keyError, decodeError); err != nil || contents.Key != key {
-			return offline.GenerateRelease4KeyNonce(), err
+			return offline.GenerateRelease4KeyNonce(false), err
 		}
 	}
 	return offline.GenerateNonce(command.Flags().Changed(idempotencyKeyFlag)), nil
 }
 
-// searchRelease4Payment returns the account and key with which a statement shows that release 4 has paid the ID of draft.
+// searchRelease4Payment returns the payment with which a statement shows that release 4 has paid the ID of draft.
 func searchRelease4Payment(ctx context.Context, ledger *client.Client, draft *offline.Draft) (found payment.Payment, isFound bool) {
 	for _, cancel := range draft.Release4Cancels {
 		target := client.Payment{ID: cancel.Target.ID, From: cancel.Target.Account, Operation: cancel.TargetOperation}
-		if found.Account, found.Key = ledger.FindRelease4Key(ctx, target); !found.Key.IsZero() {
+		if found, isFound = ledger.FindRelease4Payment(ctx, target); isFound {
 			return found, true
 		}
 	}
@@ -126,10 +128,15 @@ func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline
 			canceledError = err
 		}
 	}
-	if old, isFound := searchRelease4Payment(ctx, ledger, draft); isFound {
-		return cmp.Or(checkRelease4Status(ctx, ledger, draft, old), canceledError)
+	old, isFound := searchRelease4Payment(ctx, ledger, draft)
+	if !isFound {
+		return canceledError
 	}
-	return canceledError
+	err := checkRelease4Status(ctx, ledger, draft, old)
+	if err != nil && selectExitCode(err) == exitKeyConsumed && !old.HasSameContents(draft.Payment) {
+		return &exitError{code: exitConflict, cause: fmt.Errorf("conflict: nothing was submitted, because release 4 has paid this ID with other contents and idempotency key %s", old.Key)}
+	}
+	return cmp.Or(err, canceledError)
 }
 
 func checkRelease4Status(ctx context.Context, ledger *client.Client, draft *offline.Draft, old payment.Payment) error {

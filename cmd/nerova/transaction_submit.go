@@ -48,6 +48,8 @@ func newTransactionSubmitCommand() *cobra.Command {
 		}
 		if err := submitDraft(command, ledger, draft, transaction); err != nil || draft.Payment.Kind != "cancel" || !draft.IsMarkedWithRelease4Key() {
 			return err
+		} else if draft.CancelsFileOfEarlierBuild() {
+			return fmt.Errorf("the canceled file can no longer pay, but an earlier build created it, so its payment ID may be paid or open: %s, and cancel the new file", recreateDraftAdvice)
 		}
 		return errOnlyRelease4KeyCanceled
 	})

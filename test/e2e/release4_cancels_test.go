@@ -38,7 +38,10 @@ func TestCancelsAndConflictsBesideRelease4AreTrue(t *testing.T) {
 		p.requireExitCode(exitCodeError, oldBinary+createDraft+flags+" --output old.json; "+cancelDraft+"old.json")
 		p.requireExitCode(0, "nerova"+createDraft+flags+" --output new.json; nerova transaction sign --key treasury.key new.json")
 		p.requireExitCode(exitCodeTransactionFailed, "nerova transaction submit new.json")
-		require.Contains(p.t, p.requireExitCode(exitCodeError, cancelDraft+"new.json"), "may be paid or open")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, cancelDraft+"new.json"), "nerova cancel --payment-id")
+		p.requireExitCode(0, "nerova transaction create cancel --asset EUR --transaction new.json --output second.json"+signerFlags+
+			"; nerova transaction sign --key treasury.key second.json")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit second.json"), "nerova cancel --payment-id")
 		p.requireExitCode(0, "nerova cancel --key treasury.key"+fromFlag+flags)
 		p.requireExitCode(exitCodeTransactionFailed, "nerova"+transfer+flags+" --reference other")
 	})
@@ -46,13 +49,13 @@ func TestCancelsAndConflictsBesideRelease4AreTrue(t *testing.T) {
 		p.requireExitCode(0, oldBinary+createDraft+flags+" --output paid.json; nerova"+transfer+flags)
 		p.requireExitCode(0, "nerova transaction create cancel --asset EUR --transaction paid.json --output cancel.json"+signerFlags+
 			"; nerova transaction sign --key treasury.key cancel.json")
-		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit cancel.json"), "may be paid or open")
+		require.Regexp(p.t, "may be paid or open.*cancel the new file", p.requireExitCode(exitCodeError, "nerova transaction submit cancel.json"))
 	})
 	runCase("paid_after_creation", "100", func(p *payer, flags string) {
 		p.requireExitCode(0, "nerova"+createDraft+flags+" --output late.json; nerova transaction sign --key treasury.key late.json")
 		p.requireExitCode(0, oldBinary+transfer+flags+" --reference other")
 		require.Equal(p.t, "100", p.getUnits(recipient, 0))
-		p.requireExitCode(exitCodeKeyConsumed, "nerova transaction submit late.json")
+		p.requireExitCode(exitCodeConflict, "nerova transaction submit late.json")
 		p.requireExitCode(exitCodeKeyConsumed, cancelDraft+"late.json")
 	})
 	runCase("canceled_and_corrected", "100", func(p *payer, flags string) {
@@ -76,7 +79,7 @@ func TestCancelsAndConflictsBesideRelease4AreTrue(t *testing.T) {
 		require.NoError(p.t, err)
 		require.Equal(p.t, client.PaymentCanceled, result.Status)
 	})
-	runCase("id_of_a_counterparty", "300", func(p *payer, _ string) {
+	runCase("id_of_a_counterparty", "500", func(p *payer, _ string) {
 		signers := []protocol.Signer{treasury, loadgen.DeriveKey(1)}
 		var legs []settlement.Leg
 		for _, signer := range signers {
@@ -86,14 +89,21 @@ func TestCancelsAndConflictsBesideRelease4AreTrue(t *testing.T) {
 		if bytes.Compare(legs[0].From[:], legs[1].From[:]) < 0 {
 			counterparty = signers[1]
 		}
-		unrelated := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)}
-		operation, err := payment.AttachDetails(unrelated, payment.DeriveRelease4Key("shared", unrelated, ""), "")
+		payAsRelease4 := func(id string, operation protocol.Operation) {
+			operation, err := payment.AttachDetails(operation, payment.DeriveRelease4Key(id, operation, ""), "")
+			require.NoError(p.t, err)
+			transaction, err := p.ledger.SignFor(counterparty.PublicKey().Address(), operation, counterparty)
+			require.NoError(p.t, err)
+			_, err = p.ledger.Submit(p.t.Context(), transaction)
+			require.NoError(p.t, err)
+		}
+		payAsRelease4("shared", protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)})
+		_, err := p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "shared", Operation: settlement.Settlement{Legs: legs}}, signers...)
 		require.NoError(p.t, err)
-		transaction, err := p.ledger.SignFor(counterparty.PublicKey().Address(), operation, counterparty)
-		require.NoError(p.t, err)
-		_, err = p.ledger.Submit(p.t.Context(), transaction)
-		require.NoError(p.t, err)
-		_, err = p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "shared", Operation: settlement.Settlement{Legs: legs}}, signers...)
-		require.NoError(p.t, err)
+
+		leg := settlement.Leg{From: counterparty.PublicKey().Address(), To: recipient, Amount: protocol.NewAmount(100)}
+		payAsRelease4("extended", settlement.Settlement{Legs: []settlement.Leg{leg, leg}})
+		_, err = p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "extended", Operation: settlement.Settlement{Legs: legs}}, signers...)
+		require.ErrorIs(p.t, err, client.ErrPaymentConflict, "a correction adds the payer with the lowest address")
 	})
 }

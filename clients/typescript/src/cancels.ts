@@ -43,6 +43,8 @@ export async function findCancelAsset(
 ): Promise<number | undefined> {
   if (payment.type === "settlement")
     return findHeldAsset(readState, account, new Set(payment.legs.map((leg) => leg.assetId)));
+  // The account of a mint or a burn issues its asset.
+  if (payment.type !== "transfer") return payment.assetId;
   // A failed read is ignored, because a wrong asset only makes nodes refuse the cancel.
   const heldAssetId = await findHeldAsset(readState, account, [payment.assetId]).catch(() => undefined);
   return heldAssetId ?? payment.assetId;

@@ -47,6 +47,11 @@ export class Release4Search {
     const listPayers = ({ account, payment }: KeyedPayment): string[] =>
       payment.type === "settlement" ? payment.legs.map(({ from }) => normalizeAddress(from)) : [account];
     const payers = listPayers({ account, payment });
+    const listLegParties = ({ payment }: KeyedPayment): string[] =>
+      payment.type === "settlement"
+        ? payment.legs.map(({ from, to }) => normalizeAddress(from) + normalizeAddress(to))
+        : [];
+    const legParties = listLegParties({ account, payment });
     const matches: KeyedPayment[] = [];
     for (const payer of new Set(payers)) {
       // A mint is not in its issuer's statement.
@@ -56,8 +61,9 @@ export class Release4Search {
       const match = candidates.find(
         (candidate) =>
           payers.includes(candidate.account) &&
-          // A payment that does not debit the owner has another account's ID.
-          listPayers(candidate).includes(account) &&
+          // A counterparty may have used the same ID for an unrelated payment.
+          (listPayers(candidate).includes(account) ||
+            listLegParties(candidate).some((parties) => legParties.includes(parties))) &&
           spellings.some(
             (text) => deriveRelease4Key(text, candidate.encodedContents) === candidate.payment.idempotencyKey,
           ),

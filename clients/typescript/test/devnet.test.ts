@@ -422,6 +422,12 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       attachPaymentId("shared", swap, [payee]).current.account === payeeAddress ? issuer : payee;
     await settleOperation(attachPaymentId("shared", transfer, [counterparty]).release4.payment, counterparty);
     assert.equal((await client.payOnce("shared", swap, [payee, issuer])).receipt.code, "succeeded");
+    const leg = { ...transfer, from: deriveAddress(counterparty.publicKey) };
+    const { release4 } = attachPaymentId("extended", { type: "settlement", legs: [leg, leg] }, [
+      counterparty,
+    ]);
+    await settleOperation(release4.payment, counterparty);
+    await assert.rejects(client.payOnce("extended", swap, [payee, issuer]), PaymentConflictError);
   });
 
   await context.test("a transfer of an asset that the payer never held is canceled", async () => {

@@ -450,6 +450,13 @@ test("a statement omits the reference that releases 3 and 4 reject", async (cont
   assert.equal((await client.getStatement({ address, reference: "rent" })).next.height, 8n);
 });
 
+test("the cancel of a mint reads no balance", async () => {
+  let readCount = 0;
+  const { current } = attachPaymentId("issue", { ...transfer, type: "mint", assetId: 3 }, [payer]);
+  assert.equal(await findCancelAsset(async () => void readCount++, current), 3);
+  assert.equal(readCount, 0);
+});
+
 test("a missing key lookup leaves the outcome of a payment ID unknown", async (context) => {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });

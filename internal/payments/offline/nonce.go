@@ -15,6 +15,9 @@ const noncePrefix = 0x6e727635
 // Such a payment cannot succeed, because that key was closed when the draft was created.
 const release4KeyNoncePrefix = 0x6e727634
 
+// earlierBuildBit is set in a nonce with release4KeyNoncePrefix if the key is that of an earlier build's file.
+const earlierBuildBit = 1
+
 // plainKeyBit is set in a nonce with noncePrefix if the user chose the idempotency key, instead of a payment ID.
 const plainKeyBit = 1
 
@@ -28,7 +31,18 @@ func GenerateNonce(hasPlainKey bool) uint64 {
 }
 
 // GenerateRelease4KeyNonce returns the nonce of a new draft whose key may be release 4's key of a payment ID.
-func GenerateRelease4KeyNonce() uint64 { return release4KeyNoncePrefix<<32 | uint64(rand.Uint32()) }
+func GenerateRelease4KeyNonce(cancelsEarlierBuild bool) uint64 {
+	nonce := release4KeyNoncePrefix<<32 | uint64(rand.Uint32()&^earlierBuildBit)
+	if cancelsEarlierBuild {
+		nonce |= earlierBuildBit
+	}
+	return nonce
+}
+
+// CancelsFileOfEarlierBuild reports whether the draft cancels a file that fails CheckKeyDerivation.
+func (d *Draft) CancelsFileOfEarlierBuild() bool {
+	return d.IsMarkedWithRelease4Key() && d.Body.Nonce&earlierBuildBit != 0
+}
 
 // IsMarkedWithRelease4Key reports whether the draft has a result of GenerateRelease4KeyNonce.
 func (d *Draft) IsMarkedWithRelease4Key() bool { return d.Body.Nonce>>32 == release4KeyNoncePrefix }
