@@ -228,6 +228,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
 - [late-proposer-keeps-its-block-size](late-proposer-keeps-its-block-size.md): An overloaded proposer kept its block size after missing its round.
 - [limited-cancel-hid-a-payment](limited-cancel-hid-a-payment.md): A cancel with a limited token reported a paid settlement as canceled.
+- [limited-issuer-mints-again](limited-issuer-mints-again.md): An issuer with a limited token mints an ID of release 4 again.
 - [limited-token-could-not-cancel-settlement](limited-token-could-not-cancel-settlement.md): A limited token could not cancel a settlement that it owned.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
@@ -245,6 +246,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
 - [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
 - [missing-lookup-was-a-final-refusal](missing-lookup-was-a-final-refusal.md): A proxy's HTTP 404 made a payment ID read as refused.
+- [missing-state-was-never-rebuilt](missing-state-was-never-rebuilt.md): A missing state was never rebuilt.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
 - [new-archive-got-no-block-from-a-full-node](new-archive-got-no-block-from-a-full-node.md): A new archive got no block from a full node.
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
@@ -271,6 +273,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [published-release-5-draft-refused](published-release-5-draft-refused.md): Transaction files of the published release 5 were refused.
 - [pulls-fill-a-slow-link](pulls-fill-a-slow-link.md): Segment pulls filled the slow link of a needed validator.
 - [pulls-fill-slow-link](pulls-fill-slow-link.md): Pulls kept a slow link saturated.
+- [read-error-confirmed-checkpoint](read-error-confirmed-checkpoint.md): A read error confirmed a fork's checkpoint.
 - [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
 - [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
 - [ready-while-paused](ready-while-paused.md): /readyz passed on a node that refused every payment.
@@ -349,6 +352,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-batch-after-a-pause](typescript-batch-after-a-pause.md): One pause left a TypeScript batch without outcomes.
 - [typescript-batch-on-a-slow-link](typescript-batch-on-a-slow-link.md): A full TypeScript batch got no outcome on a slow link.
+- [typescript-burst-timeouts](typescript-burst-timeouts.md): A burst of TypeScript payments timed out.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-canceled-a-paid-id](typescript-canceled-a-paid-id.md): TypeScript made a paid ID read as canceled.
 - [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.

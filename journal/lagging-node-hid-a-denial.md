@@ -13,3 +13,5 @@
 TypeScript has no block streams and no halt tolerance: `timeoutMs` ends each of its reads.
 
 **Test.** `TestBlockStreamReportsADenialAlthoughANodeLags`, and `TestBlockStreamReportsARejectedTokenAlthoughTwoNodesLag`. As an expected failure, the latter imitated a halt and could never pass. It now uses the message of a lagging node, and fails without the fix.
+
+**What remains.** A model that tested this fix found that two disconnected nodes still hide the error, because they say the same in a halt. `TestBlockStreamReportsARejectedTokenAlthoughTwoNodesAreDisconnected` is expected to fail.
