@@ -260,6 +260,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [outgoing-quorum-proves-freshness](outgoing-quorum-proves-freshness.md): An outgoing quorum could prove a state current.
 - [override-lowers-mark](override-lowers-mark.md): `fence override` erased the proof of later blocks.
 - [override-with-read-only-mark](override-with-read-only-mark.md): A fence override had no effect with a read-only mark.
+- [override-without-a-record-ignored-the-mark](override-without-a-record-ignored-the-mark.md): An override of a missing record ignored the mark in memory.
 - [oversized-request-status](oversized-request-status.md): A request above 4 MiB was answered like an overload.
 - [payment-file-exit-codes](payment-file-exit-codes.md): A payment file's exit code hid its outcome.
 - [payments-across-releases](payments-across-releases.md): Payments made twice across releases 4 and 5.
@@ -292,6 +293,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [replacement-disk-fenced-the-original](replacement-disk-fenced-the-original.md): The fence of a replacement disk made the original stale.
 - [restart-after-abandon-was-fenced](restart-after-abandon-was-fenced.md): A restart fenced a validator that had abandoned blocks without a record.
 - [restart-forgot-confirmed-clock](restart-forgot-confirmed-clock.md): A restart forgot the confirmed clock.
 - [restart-of-unreachable-validator](restart-of-unreachable-validator.md): `can-restart` kept no reserve for an unreachable validator.

@@ -22,7 +22,7 @@
 
 The first fix still exempted every overridden record on such a file system.
 
-**Fix.** No record is exempt there. Instead, an override lowers the mark if that would still apply to the new record. This also covers a clock that stepped back.
+**Fix.** No record is exempt there. Instead, an override lowers the mark. This also covers a clock that stepped back.
 
 **Cost.** There, an override by an earlier build, or by a command that cannot see the runtime directory, leaves the mark. A record that is still behind it at the next start is fenced again.
 

@@ -146,7 +146,10 @@ func (s *Signer) writeMark(step protocol.Ballot) error {
 	if err := errors.Join(s.stepFile.renameTo(step), s.markFile.write(mark{s.key.PublicKey(), step})); err != nil {
 		return fmt.Errorf("store high-water mark: %w", err)
 	}
-	s.volatileMark.write(mark{s.key.PublicKey(), step})
+	// A fence is no vote, so it must not make the intact record on another disk stale.
+	if step.Round != math.MaxUint32 || step.CompareStep(s.volatileMark.file.step) < 0 {
+		s.volatileMark.write(mark{s.key.PublicKey(), step})
+	}
 	return nil
 }
 

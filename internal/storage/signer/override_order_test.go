@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -69,5 +70,55 @@ func TestUpgradeAfterRelease4AbandonedBlocksIsNotFenced(t *testing.T) {
 			}
 			require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(5)))
 		}
+	}
+}
+
+func TestUpgradeFromRelease3AfterAbandonedBlocksIsNotFenced(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.Close()))
+	value := codec.Encode(signer.getRecordOrZero())
+	slots := slices.Concat(encodeSlot(value, fileBinding{}, 0, minSlotSize), encodeSlot(value, fileBinding{}, 1, minSlotSize))
+	require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, slots))
+	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(2)))
+}
+
+func TestMarkOfARetiredRuntimeDirectoryFencesNoIntactRecord(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.MkdirAll(newDirectory)))
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(signer.SetFence(1), signBallot(signer, newPrevote(2)), signer.Close()))
+	require.NoError(t, openSigner(t, fs).Defect())
+}
+
+func TestVolatileMarkProvesBlocksWithoutARecord(t *testing.T) {
+	for _, startsNodeFirst := range []bool{false, true} {
+		fs, signer := createWithVolatileMark(t)
+		require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
+		if startsNodeFirst {
+			require.NoError(t, openWithVolatileMark(t, fs).Close())
+		}
+		require.EqualValues(t, 4, openSigner(t, fs).GetForgottenCommitHeight())
+	}
+}
+
+func TestOriginalDiskIsFencedOnlyIfItsReplacementHasVoted(t *testing.T) {
+	for hasVoted, expectedErr := range map[bool]error{false: nil, true: ErrFenced} {
+		original, signer := createWithVolatileMark(t)
+		replacement := memfs.New()
+		require.NoError(t, errors.Join(signer.Close(), replacement.MkdirAll(runtimeDirectory)))
+		copyRuntimeDirectory(t, original, replacement)
+		signer = openWithVolatileMark(t, replacement)
+		require.NoError(t, signer.SetFence(7))
+		if hasVoted {
+			require.NoError(t, signBallot(signer, newPrevote(8)))
+		}
+		copyRuntimeDirectory(t, replacement, original)
+		require.ErrorIs(t, signBallot(openWithVolatileMark(t, original), newPrevote(6)), expectedErr)
 	}
 }

@@ -140,15 +140,16 @@ func (s *Signer) recoverRecord() error {
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
 	s.volatileMark.open(s.key.PublicKey(), s.genesis, s.bodies.directory)
-	if record == nil {
-		return nil
-	}
-	rollbackErr := s.volatileMark.detectRollback(*record)
+	emptyRecord := &loadedRecord{storedRecord: storedRecord{publicKey: s.key.PublicKey()}}
+	rollbackErr := s.volatileMark.detectRollback(*cmp.Or(record, emptyRecord))
 	if step := s.volatileMark.file.step; rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
 		// A start after a reboot reads only the mark file.
 		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
 			return fmt.Errorf("store high-water mark: %w", err)
 		}
+	}
+	if record == nil {
+		return nil
 	}
 	if s.defect = cmp.Or(rollbackErr, record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
 		record.IsStale, record.IsOverridden = true, false

@@ -91,7 +91,9 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
 			_ = other.file.load(record.publicKey)
-			other.loadOrigin()
+			if other.loadOrigin(); other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
+				continue // The node has used m since, and lowers no other mark.
+			}
 			if err := other.checkRecord(record); err != nil {
 				m.file.path, m.file.step, m.origin = path, other.file.step, other.origin
 				return err
@@ -101,23 +103,10 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 	return nil
 }
 
-// findFiles returns the paths of fileName in directory and in up to depth levels of its readable subdirectories.
-func findFiles(fs vfs.FS, directory, fileName string, depth int) (paths []string) {
-	names, _ := fs.List(directory)
-	for _, name := range names {
-		if path := filepath.Join(directory, name); name == fileName {
-			paths = append(paths, path)
-		} else if depth > 0 {
-			paths = append(paths, findFiles(fs, path, fileName, depth-1)...)
-		}
-	}
-	return paths
-}
-
-// lowerForOverride lowers the mark to record, which was just overridden, if the node could not
-// tell that the override followed the mark. That is the case on a file system without birth times.
+// lowerForOverride lowers the mark to record, which was just overridden. A failure matters only if the
+// node could not tell that the override followed the mark, as on a file system without birth times.
 func (m *volatileMark) lowerForOverride(record loadedRecord) error {
-	if m.checkRecord(record) == nil {
+	if record.checkReaches(m.file.step, m.file.path) == nil {
 		return nil
 	}
 	file, err := m.file.fs.Open(m.file.path, vfs.ReadWrite)
@@ -125,7 +114,7 @@ func (m *volatileMark) lowerForOverride(record loadedRecord) error {
 		writable := markFile{file: file}
 		err = errors.Join(writable.write(mark{record.publicKey, record.getHighestStep()}), writable.close())
 	}
-	if err != nil {
+	if err != nil && !m.precedesOverride(record) {
 		return fmt.Errorf("the mark %s is at height %d and would fence the validator again; delete it before the node starts: %w", m.file.path, m.file.step.Height, err)
 	}
 	return nil
