@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -175,9 +176,13 @@ func TestUnexplainedDefectIsReportedAndRollbackRestoresSettlement(t *testing.T) 
 	result := run.requirePromises()
 
 	requireVoting(t, result.Report, 2, 2, 2, 2, 2)
+	hasSettled := false
 	for _, block := range result.Blocks[:lastEmptyHeight] {
-		require.Zero(t, block.TransactionCount)
+		hasSettled = hasSettled || block.TransactionCount > 0
 	}
+	knownissue.ExpectFailure(t, "no payment settles before the rollback", func(t require.TestingT) {
+		require.True(t, hasSettled, "no payment settles before the rollback")
+	})
 }
 
 func TestQueriesDuringCommitsChangeNoResult(t *testing.T) {

@@ -168,11 +168,14 @@ func (f *fixture) executeTransfer(transfer payment.Payment) (protocol.ResultCode
 	return protocol.ResultSucceeded, []trie.Entry{genesis.NewBalanceEntry(from, 0, remainder), genesis.NewBalanceEntry(to, 0, f.balances[to])}
 }
 
-// formatFile takes rows of the form ID;AMOUNT or ID;AMOUNT;REFERENCE.
+// formatFile takes rows of the form ID;AMOUNT, ID;AMOUNT;REFERENCE or ID;AMOUNT;REFERENCE;ASSET.
 func (f *fixture) formatFile(rows []string) io.Reader {
 	text := bytes.NewBufferString("to;;amount;reference\n")
 	if f.hasIDs {
 		text = bytes.NewBufferString("to;payment_id;amount;reference\n")
+	}
+	if len(rows) > 0 && strings.Count(rows[0], ";") == 3 {
+		text = bytes.NewBufferString("to;payment_id;amount;reference;asset\n")
 	}
 	for _, row := range rows {
 		fmt.Fprintf(text, "%s;%s\n", recipient, row)

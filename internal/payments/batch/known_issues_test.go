@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 func TestTwoRunsOfOneApprovalReportOneNewPayment(t *testing.T) {
@@ -49,6 +52,25 @@ func TestFileCancelsWithFundsAlthoughAnotherPaymentEmptiesItsAccount(t *testing.
 		}
 	}}
 	f.requirePaidOnce(rows...)
+	knownissue.ExpectFailure(t, "cancels without funds", func(t require.TestingT) {
+		require.LessOrEqual(t, f.unfundedCancelCount, maxUnfundedCancelCount, "cancels without funds")
+	})
+}
+
+func TestApprovalOfSeveralAssetsCancelsWhileItHasFunds(t *testing.T) {
+	const euroRowCount = maxUnfundedCancelCount + 1
+	rows := []string{"dollar;1;;USD"}
+	for index := range euroRowCount {
+		rows = append(rows, fmt.Sprintf("id-%d;1;;EUR", index))
+	}
+	f := newFixture(t)
+	f.options.Format.Assets = append(f.options.Format.Assets, protocol.Asset{Code: "USD"})
+	f.setBalance(euroRowCount)
+	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{apitest.NewAssetEntry(1, "USD"), genesis.NewBalanceEntry(f.options.Account, 1, protocol.NewAmount(1))}})
+	// The fixture debits every asset from one balance.
+	f.balances[f.options.Account] = protocol.NewAmount(uint64(len(rows)))
+	f.signApproval(f.useApproval(rows...)...)
+	require.Equal(t, len(rows), f.requireRun(rows...).PaidCount)
 	knownissue.ExpectFailure(t, "cancels without funds", func(t require.TestingT) {
 		require.LessOrEqual(t, f.unfundedCancelCount, maxUnfundedCancelCount, "cancels without funds")
 	})
