@@ -183,6 +183,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
 - [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
 - [damaged-transition-isolated-a-validator](damaged-transition-isolated-a-validator.md): A damaged transition file isolated a recovering validator.
+- [damaged-transition-lowered-archive-count](damaged-transition-lowered-archive-count.md): A damaged transition let a full node prune on one operator's proof.
 - [damaged-unarchived-file](damaged-unarchived-file.md): A damaged unarchived file was neither reported nor repaired.
 - [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
 - [deferred-votes-of-abandoned-chain](deferred-votes-of-abandoned-chain.md): Early votes of an abandoned chain stopped a validator.
@@ -219,6 +220,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
 - [incomplete-backup-and-restore-checks](incomplete-backup-and-restore-checks.md): Backup and restore omitted three checks.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
+- [interrupted-repair-blocked-its-retry](interrupted-repair-blocked-its-retry.md): An interrupted repair of an unarchived file blocked the next.
 - [interrupted-tail-repair](interrupted-tail-repair.md): An interrupted repair dropped the newest block file.
 - [isolated-validator-never-snapshots](isolated-validator-never-snapshots.md): A validator that was removed during a partition never caught up.
 - [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.

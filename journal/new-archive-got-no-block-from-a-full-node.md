@@ -6,8 +6,6 @@
 
 **Cause.** Catch-up [served no pruned block 1](empty-node-replayed-pruned-blocks.md), so that an empty node loads a snapshot. A full node offers none.
 
-**Fix.** A full node announces and serves its blocks from height 1 while parent hashes link its unarchived files to its log without a gap. Serving block 1 in every case would let an archive replay up to a gap that it may no longer skip.
+**What failed.** In 0e4ca2b3, a full node announced and served its blocks from height 1 if its unarchived files had no gap. The validator then voted 5 s after the archive's start. A model that tested this left archives stuck for ever, because one that holds a block may not load a snapshot: one of an earlier build stopped when its seed got space again, and any stopped at a damaged block. We undid the change, because adding space ends the original halt.
 
-**Cost.** A full node reads two headers of each unarchived file when the list changes. The archive still needs the genesis balances. If other archives prove the files first, it needs one of them as a peer, like any archive that falls behind.
-
-**Test.** `TestFullValidatorServesUnarchivedBlocksToANewArchive` and `TestPrunedHistoryIsCompleteOnlyWithEveryAncestor`. In the original case, the validator now votes 5 s after the archive's start.
+**Test.** `TestFullValidatorServesUnarchivedBlocksToANewArchive` is expected to fail.

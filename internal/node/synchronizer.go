@@ -96,7 +96,8 @@ func (s *Synchronizer) open() error {
 	})
 	s.network.snapshots.UnarchivedDirectory = config.UnarchivedDirectory(home)
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
-		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
+		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network,
+		GetValidators: func() *protocol.ValidatorSet { return s.getAdmittedSystem(lastStored).NextValidators },
 		Prune: func(belowHeight uint64, directory string) error {
 			return log.Prune(min(belowHeight, s.stateHeight), directory)
 		},
@@ -110,7 +111,7 @@ func (s *Synchronizer) open() error {
 }
 
 // getAdmittedSystem adds the validators of lastStored to GetSystem while the verified transitions end
-// before it, because the set before a damaged transition may have retired. It only selects peers.
+// before it, because the set before a damaged transition may have retired. It selects peers and the operators of archives.
 func (s *Synchronizer) getAdmittedSystem(lastStored protocol.Checkpoint) *rules.System {
 	header, system := s.GetHead()
 	if lastStored.Header.Height > header.Height {

@@ -25,24 +25,16 @@ func newAbsentReplica(network *network, log *blocklog.Log) *absentReplica {
 	return &absentReplica{network: network, log: log, server: catchup.NewServer(log, network.logger), connected: map[protocol.PublicKey]bool{}}
 }
 
-// announceLog makes peers request blocks from now on. hasCompleteHistory extends the announced
-// range to height 1, because an empty archive cannot load a snapshot from this node.
-func (r *absentReplica) announceLog(hasCompleteHistory bool) {
-	if r.isLogAnnounced && hasCompleteHistory == r.server.HasCompleteHistory {
-		return
-	}
-	r.isLogAnnounced, r.server.HasCompleteHistory = true, hasCompleteHistory
+// announceLog makes peers request blocks from now on.
+func (r *absentReplica) announceLog() {
+	r.isLogAnnounced = true
 	r.sendStatus(slices.Collect(maps.Keys(r.connected))...)
 }
 
 // sendStatus lists no version and no height to propose, so no peer counts this node as ready or current.
 func (r *absentReplica) sendStatus(recipients ...protocol.PublicKey) {
-	status := wire.Status{Height: r.log.Height(), EarliestHeight: r.log.EarliestHeight(), Release: uint16(r.network.release)}
-	if r.server.HasCompleteHistory {
-		status.EarliestHeight = 1
-	}
 	if r.isLogAnnounced {
-		r.network.Send(status, recipients...)
+		r.network.Send(wire.Status{Height: r.log.Height(), EarliestHeight: r.log.EarliestHeight(), Release: uint16(r.network.release)}, recipients...)
 	}
 }
 

@@ -8,10 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/history"
 )
 
@@ -36,8 +34,7 @@ func (s *Synchronizer) openSignerWhenSpaceIsFree(ctx context.Context) error {
 	if s.hasLackedSpace {
 		resumesAt = time.Now().Add(pruningTimeout) // If no check finds the shortage, the API is still open most of the time.
 	}
-	prunedHistory := blocklog.PrunedHistory{Log: s.storage.log, Directory: config.UnarchivedDirectory(s.options.Home)}
-	for {
+	for isFirstCheck := true; ; isFirstCheck = false {
 		if height := s.storage.log.EarliestHeight(); height != earliestHeight {
 			earliestHeight, resumesAt = height, time.Now().Add(pruningTimeout)
 		}
@@ -51,8 +48,9 @@ func (s *Synchronizer) openSignerWhenSpaceIsFree(ctx context.Context) error {
 		if !errors.Is(err, errSpaceIsLow) && !vfs.IsSpaceError(err) {
 			return err
 		}
-		hasCompleteHistory := prunedHistory.IsComplete()
-		s.network.loop.post(s.network.loop.urgent, func() { s.replica.announceLog(hasCompleteHistory) })
+		if isFirstCheck {
+			s.network.loop.post(s.network.loop.urgent, s.replica.announceLog)
+		}
 		const reason = "the disk is full; waiting for pruning, for archives or for a larger volume"
 		if s.reason.Store(new(reason)); vfs.IsSpaceError(err) {
 			s.reason.Store(new(reason + " (" + err.Error() + ")"))

@@ -30,8 +30,10 @@ func createHomeWithTransitions(t *testing.T) string {
 	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{})
 	require.NoError(t, err)
 	header := document.Checkpoint().Header
-	for _, member := range []*protocol.PrivateKey{protocol.GenerateKey(), key} {
-		set, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: member.PublicKey(), Power: 1, Operator: "operator"}})
+	var members []protocol.Validator
+	for index, member := range []*protocol.PrivateKey{protocol.GenerateKey(), key} {
+		members = append(members, protocol.Validator{PublicKey: member.PublicKey(), Power: 1, Operator: fmt.Sprint("operator-", index)})
+		set, err := protocol.NewValidatorSet(members)
 		require.NoError(t, err)
 		header.Height, header.TimeMs = header.Height+1, header.TimeMs+1
 		header.ValidatorsHash, header.NextValidatorsHash = header.NextValidatorsHash, set.Hash()
@@ -54,4 +56,15 @@ func TestSynchronizerAdmitsTheLastSetDespiteADamagedTransition(t *testing.T) {
 		require.NoError(t, s.Close())
 		require.True(t, isOwnSetAdmitted, "damaged transition at height %d", damagedHeight)
 	}
+}
+
+func TestDamagedTransitionDoesNotLowerTheRequiredArchiveCount(t *testing.T) {
+	home, settings := createHomeWithTransitions(t), config.Default()
+	settings.Peer.ListenAddress = "127.0.0.1:0"
+	require.NoError(t, os.Truncate(filepath.Join(config.BlocksDirectory(home), fmt.Sprintf("%020d.transition", 1)), 100))
+	s, err := OpenSynchronizer(Options{Home: home, Config: settings, Registry: release.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, nil)
+	require.NoError(t, err)
+	actualCount := s.network.retainer.GetStorage().RequiredOperatorCount
+	require.NoError(t, s.Close())
+	require.Equal(t, 2, actualCount)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -32,7 +34,7 @@ func (n *agedNetwork) startAlone(index int) {
 
 func TestFullValidatorFeedsTheArchivesThatItWaitsFor(t *testing.T) {
 	t.Parallel()
-	requireCatchUpFromFullValidator(t, createAgedNetwork(t, testAccounts))
+	catchUpFromFullValidator(t, createAgedNetwork(t, testAccounts), func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() >= generatedBlockCount })
 }
 
 func TestFullValidatorServesUnarchivedBlocksToANewArchive(t *testing.T) {
@@ -43,10 +45,18 @@ func TestFullValidatorServesUnarchivedBlocksToANewArchive(t *testing.T) {
 	require.NoError(t, log.Prune(log.Height(), config.UnarchivedDirectory(network.getHome(1))))
 	require.Greater(t, log.EarliestHeight(), uint64(1))
 	require.NoError(t, log.Close())
-	requireCatchUpFromFullValidator(t, network)
+	var height atomic.Uint64
+	catchUpFromFullValidator(t, network, func(status *nerovav1.GetStatusResponse) bool {
+		height.Store(status.GetHeight())
+		return status.GetHeight() >= generatedBlockCount || strings.Contains(status.GetReason(), "peers have pruned block 1")
+	})
+	knownissue.ExpectFailure(t, "the archive waits for a snapshot", func(t require.TestingT) {
+		require.GreaterOrEqual(t, height.Load(), uint64(generatedBlockCount), "the archive waits for a snapshot")
+	})
 }
 
-func requireCatchUpFromFullValidator(t *testing.T, network *agedNetwork) {
+// catchUpFromFullValidator starts a new archive, and waits until its status satisfies hasEnded.
+func catchUpFromFullValidator(t *testing.T, network *agedNetwork, hasEnded func(*nerovav1.GetStatusResponse) bool) {
 	t.Helper()
 	network.moveToSmallVolume(1, 0)
 	network.startAlone(1)
@@ -56,7 +66,7 @@ func requireCatchUpFromFullValidator(t *testing.T, network *agedNetwork) {
 	require.NoError(t, err)
 	editConfig(t, archive.home, func(settings *config.Config) { settings.GenesisBalances = validatorSettings.GenesisBalances })
 	archive.start(latestRelease)
-	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() >= generatedBlockCount })
+	archive.waitForStatus(hasEnded)
 }
 
 func TestShortageThatFreeBytesDoNotShowKeepsTheAPIOpen(t *testing.T) {

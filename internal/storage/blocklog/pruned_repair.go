@@ -94,6 +94,13 @@ func (l *Log) RepairPrunedFile(file PrunedFile, source Source) (Rewritten, error
 	return rewritten, nil
 }
 
+// DiscardPrunedRepair deletes the temporary file that an interrupted RepairPrunedFile has left in directory.
+func (l *Log) DiscardPrunedRepair(directory string) error {
+	l.rewriteMutex.Lock()
+	defer l.rewriteMutex.Unlock()
+	return l.fs.RemoveAll(filepath.Join(directory, prunedRepairName))
+}
+
 // prunedRepair is the state of one call of RepairPrunedFile.
 type prunedRepair struct {
 	log             *Log

@@ -54,3 +54,15 @@ func TestRolledBackRecordCannotBeMovedOutsideSystemd(t *testing.T) {
 		require.Error(t, err, "moved a rolled-back record")
 	})
 }
+
+func TestOverrideByAnEarlierBuildHoldsWithoutBirthTimes(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	signer.volatileMark.writeOrigin(markOrigin{})
+	unloweredMarks := fs.Clone()
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+	copyRuntimeDirectory(t, unloweredMarks, fs)
+	err := signBallot(openWithVolatileMark(t, fs), newPrevote(2))
+	knownissue.ExpectFailure(t, "fenced again", func(t require.TestingT) { require.NotErrorIs(t, err, ErrFenced, "fenced again") })
+}

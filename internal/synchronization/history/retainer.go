@@ -75,6 +75,9 @@ func NewRetainer(config Config) (*Retainer, error) {
 		pruner: pruner{Config: config, errorLog: rate.Sometimes{Interval: errorLogInterval}},
 		prover: prover{Config: config, queue: make(chan receivedChallenge, maxQueuedChallenges), verifiedUntil: map[blocklog.Extent]time.Time{}},
 	}
+	if config.UnarchivedDirectory != "" {
+		_ = config.Log.DiscardPrunedRepair(config.UnarchivedDirectory) // A failure only wastes space.
+	}
 	r.monitor.compareArchiveVolume()
 	return r, r.updateObservation()
 }

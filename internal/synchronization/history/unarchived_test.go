@@ -49,3 +49,19 @@ func TestUnarchivedDamageIsCountedAndRepairedInTheBackground(t *testing.T) {
 		require.Zero(c.t, n.GetStorage().DamageCount)
 	})
 }
+
+func TestRestartDeletesTheFileOfAnInterruptedRepair(t *testing.T) {
+	const directory = "/blocks/unarchived"
+	runCluster(t, func(c *cluster) {
+		n := c.validators[0]
+		require.NoError(c.t, n.log.Prune(10, directory))
+		expectedNames, err := n.fs.List(directory)
+		require.NoError(c.t, err)
+		require.NoError(c.t, vfs.WriteFileAtomically(n.fs, directory+"/repair.tmp", []byte("partial")))
+		_, err = NewRetainer(n.config)
+		require.NoError(c.t, err)
+		actualNames, err := n.fs.List(directory)
+		require.NoError(c.t, err)
+		require.Equal(c.t, expectedNames, actualNames)
+	})
+}
