@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
@@ -111,6 +112,7 @@ func (c *Client) cancelSelectedKey(ctx context.Context, p Payment, signers []pro
 // The clients of release 4 derived the key from the ID and the contents. If that key is
 // consumed, or canceled beside an open ID, or a statement shows the ID paid with other contents,
 // the operation carries the old key instead of the key of the ID, so it cannot succeed.
+// If no payer of p owns that key, PreparePayment returns an error.
 func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operation, payment.Payment, error) {
 	return c.selectKey(ctx, p, false)
 }
@@ -150,6 +152,9 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 		return operation, contents, nil
 	}
 	if earlier, isFound := c.FindRelease4Payment(ctx, p); isFound {
+		if !slices.Contains(payment.ListAuthorizingAccounts(p.Operation, p.From), earlier.Account) {
+			return nil, payment.Payment{}, fmt.Errorf("nothing was submitted, because release 4 has paid ID %q with other payers and idempotency key %s of account %s", p.ID, earlier.Key, earlier.Account)
+		}
 		return p.attachKey(payment.MoveLegToFront(p.Operation, earlier.Account), earlier.Key)
 	}
 	return operation, contents, nil

@@ -76,7 +76,7 @@ func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.
 			address = mint.To
 		}
 		for _, earlier := range c.listRecentPayments(ctx, address) {
-			if slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) && p.mayCorrect(earlier, owner) {
+			if earlier.HasRelease4ID(p.ID) && p.mayCorrect(earlier, owner) {
 				return earlier, true
 			}
 		}
@@ -87,8 +87,8 @@ func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.
 // mayCorrect reports whether p, whose ID belongs to owner, may be a correction of earlier.
 // Otherwise a counterparty has used the same ID for an unrelated payment.
 func (p Payment) mayCorrect(earlier payment.Payment, owner protocol.Address) bool {
-	current, _ := p.Operation.(settlement.Settlement)
-	return earlier.Account == owner || earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
+	current, isSettlement := p.Operation.(settlement.Settlement)
+	return earlier.Account == owner || isSettlement && earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
 		return old.Debits(owner) || slices.ContainsFunc(current.Legs, func(leg settlement.Leg) bool { return old.Debits(leg.From) && old.Credits(leg.To) })
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 type statementCounter struct {
@@ -78,4 +80,25 @@ func TestSearchKeepsItsPaymentsWhenALaterPageFails(t *testing.T) {
 		require.NoError(t, ledger.WaitForHeight(t.Context(), latest.Header.Height))
 		require.Len(t, ledger.listRecentPayments(t.Context(), payer.PublicKey().Address()), 1)
 	}
+}
+
+func TestCorrectionWithoutTheFirstPayerOfRelease4IsNotPaid(t *testing.T) {
+	t.Parallel()
+	c, amount := newCluster(t, 1), protocol.NewAmount(1)
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version})
+	c.commitBlocks(1)
+	ledger, owner := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), protocol.Address{1}
+	newSwap := func(counterparty protocol.Address) Payment {
+		return Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{
+			{From: counterparty, To: owner, Amount: amount}, {From: owner, To: protocol.Address{9}, Amount: amount},
+		}}}
+	}
+	original := newSwap(protocol.Address{2})
+	_, paid, err := original.attachKey(original.Operation, payment.DeriveRelease4Key(original.ID, original.Operation, ""))
+	require.NoError(t, err)
+	ledger.searches.getStatement(owner).addPayments([]payment.Payment{paid})
+	_, _, err = ledger.PreparePayment(t.Context(), newSwap(protocol.Address{3}))
+	require.ErrorContains(t, err, "release 4 has paid")
+	_, _, err = ledger.PreparePayment(t.Context(), Payment{ID: "swap", From: owner, Operation: protocol.Transfer{To: protocol.Address{8}, Amount: amount}})
+	require.NoError(t, err, "release 4 did not use the owner's ID")
 }

@@ -178,6 +178,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-restart-questions](concurrent-restart-questions.md): can-restart approved three operators at once.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
+- [correction-without-the-first-payer](correction-without-the-first-payer.md): A settlement paid again if its correction omitted the first payer.
 - [counterparty-id-was-a-conflict](counterparty-id-was-a-conflict.md): A counterparty's own ID made a settlement a conflict.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.

@@ -70,9 +70,17 @@ export function deriveRelease4Key(paymentId: string, encodedContents: Uint8Array
   return hashToKey(RELEASE_4_ID_DOMAIN, encodeBytes(encodeText("paymentId", paymentId)), encodedContents);
 }
 
-/** Returns payment with the idempotency key of earlier, whose account must be a payer of it. */
+/** Returns payment with the idempotency key of earlier. Throws unless its account is a payer of payment. */
 export function adoptKey(payment: Payment, earlier: KeyedPayment): KeyedPayment {
   const { account } = earlier;
+  if (
+    payment.type === "settlement" &&
+    !payment.legs.some(({ from }) => equalBytes(parseAddress(from), parseAddress(account)))
+  )
+    throw new Error(
+      "nothing was submitted, because release 4 has paid this ID with other payers and " +
+        `idempotency key ${earlier.payment.idempotencyKey} of account ${account}`,
+    );
   return {
     account,
     payment: { ...moveLegToFront(payment, account), idempotencyKey: earlier.payment.idempotencyKey },

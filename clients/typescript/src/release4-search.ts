@@ -60,7 +60,7 @@ export class Release4Search {
       );
       const match = candidates.find(
         (candidate) =>
-          payers.includes(candidate.account) &&
+          (payment.type === "settlement" || candidate.account === account) &&
           // A counterparty may have used the same ID for an unrelated payment.
           (listPayers(candidate).includes(account) ||
             listLegParties(candidate).some((parties) => legParties.includes(parties))) &&

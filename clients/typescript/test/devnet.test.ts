@@ -430,6 +430,16 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(client.payOnce("extended", swap, [payee, issuer]), PaymentConflictError);
   });
 
+  await context.test("a correction without release 4's first payer is not paid", async () => {
+    const legs = [payeeAddress, issuerAddress].map((from) => ({ ...transfer, from }));
+    const { release4 } = attachPaymentId("replaced", { type: "settlement", legs }, [payee, issuer]);
+    await settleOperation(release4.payment, payee, issuer);
+    await assert.rejects(
+      client.payOnce("replaced", { type: "settlement", legs: [legs[1]!, legs[1]!] }, [issuer]),
+      /release 4 has paid/,
+    );
+  });
+
   await context.test("a transfer of an asset that the payer never held is canceled", async () => {
     const payer = createSigner(randomBytes(32));
     await settleOperation({ ...transfer, to: deriveAddress(payer.publicKey) }, issuer);
