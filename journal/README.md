@@ -178,6 +178,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-restart-questions](concurrent-restart-questions.md): can-restart approved three operators at once.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
+- [copied-unarchived-files-are-not-compared](copied-unarchived-files-are-not-compared.md): Files copied into `unarchived/` are compared only at a start.
 - [correction-without-the-first-payer](correction-without-the-first-payer.md): A settlement paid again if its correction omitted the first payer.
 - [counterparty-id-was-a-conflict](counterparty-id-was-a-conflict.md): A counterparty's own ID made a settlement a conflict.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
@@ -313,6 +314,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [rotation-to-unreachable-node](rotation-to-unreachable-node.md): A rotation to a node that reached only its seed halted the network.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
 - [runtime-mark-and-overrides](runtime-mark-and-overrides.md): The mark in memory misjudged overrides.
+- [sdk-cancel-never-resolves](sdk-cancel-never-resolves.md): Two cancels of the SDKs never resolve.
 - [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
@@ -377,6 +379,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
 - [unreserved-restart-ignored-reservations](unreserved-restart-ignored-reservations.md): can-restart ignored reservations if it could not reserve.
+- [unused-override-erases-the-mark](unused-override-erases-the-mark.md): An unused override erases the mark in memory.
 - [upgrade-status-mixed-heights](upgrade-status-mixed-heights.md): The upgrade status mixed two heights.
 - [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.
 - [verify-missed-lost-oldest-file](verify-missed-lost-oldest-file.md): `verify` passed an archive that had lost its oldest block file.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestUnknownOutcomeNamesTheDenialOfTheToken` fails without the fix. The original script passes.
+
+**What remains.** While a listed node is down, the submission waits for its deadline, whose error omits the denial.

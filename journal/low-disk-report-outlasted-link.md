@@ -6,10 +6,6 @@
 
 **Cause.** A validator keeps the report of a disconnected peer, which may have exited with a full disk. Relays carry no storage status, so nothing replaced the report.
 
-**Fix.** A validator whose observation depends on such a report still announces it, but counts it like that of any other validator. It pauses only if the observers exceed a third of the power, or include all validators with a link to it. Otherwise the others admit payments anyway. The original case now pays.
+**What failed.** In 1e2644d7, such an observation counted only like another validator's. A model that tested this showed a validator that paid while 40% of the power was low, and one that adopted a pause which its peer had discarded. We undid it. Forgetting the report was rejected: payments would fill the disks that the quorum needs while a full validator is down.
 
-Forgetting the report, at once or after a timeout, was rejected: payments would then fill the disks that the quorum still needs while a full validator is down.
-
-**Cost.** A pause that depends on a disconnected validator can begin a second later. If over a third of the power holds outdated reports, the pause lasts until their links return or they restart. So does that of a validator whose only links are to such holders. Ending those needs a message that relays a recovery.
-
-**Test.** `TestPauseEndsAtAValidatorThatLostItsLinksToTheLowOnes` fails without the fix. `TestPauseEndsAlthoughHalfOfThePowerMissedARecovery` is expected to fail.
+**Test.** `TestPauseEndsAlthoughHalfOfThePowerMissedARecovery` is expected to fail.

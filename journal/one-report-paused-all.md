@@ -8,8 +8,6 @@
 
 **Fix.** The announcement names the observer. Each observer counts once, and a relayed one for at most the power of its relays, so less than a third of the power can pause no other validator.
 
-**Cost.** No validator adopts a pause that at most a third of the power observes, which a second model showed with two missing links among four validators. A validator relays one observer, and only one of the first 128.
+**Cost.** A validator whose only link is to one other validator adopts no pause, because a lie of that peer consists of the same messages. `TestPaymentsPauseAtAValidatorWithASingleLink` is expected to fail. Nor does any validator adopt a pause that at most a third of the power observes, which a second model showed with two missing links among four validators. A validator relays one observer, and only one of the first 128.
 
-**What failed.** After this fix, a validator with a link to only one other adopted no pause. We argued that a lie of that peer consists of the same messages, and removed the case from `TestPaymentsPauseDespiteMissingLinks`. But that peer could as well withhold every block. A validator now also adopts a pause that all validators with a link to it observe, and the case is back. On real processes, such a validator paid before this change and refused after it.
-
-**Test.** `TestOneValidatorCannotPausePaymentsWhileAnotherIsDown` and `TestPaymentsPauseDespiteMissingLinks`.
+**Test.** `TestOneValidatorCannotPausePaymentsWhileAnotherIsDown`.

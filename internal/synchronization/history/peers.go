@@ -134,12 +134,8 @@ func (t *peerTable) fillValidatorView(view *peerView) {
 // computePauseDistance lets a validator that lacks links to the low ones adopt a pause that distinct
 // validators with more than a third of the power observe. A relayed observation counts only without a
 // link to its observer, and for at most the relay's power, so no validator adds more than its own.
-// The observations of all connected validators also suffice, because those could withhold every block instead.
-//
-// The report of a disconnected validator may be outdated. An own observation that depends on one is
-// announced, but counts only like that of another validator.
 func (t *peerTable) computePauseDistance(self protocol.PublicKey, validators *protocol.ValidatorSet) (distance, relayedObservation uint8) {
-	var lowPower, disconnectedLowPower, unknownPower, observingPower, nonObservingPower, ownPower uint64
+	var lowPower, unknownPower, observingPower uint64
 	relayPowers := map[int]uint64{}
 	for _, relay := range validators.Validators() {
 		if status := t.connected[relay.PublicKey]; status != nil && status.PauseDistance >= wire.RelayedObserverOffset {
@@ -149,35 +145,24 @@ func (t *peerTable) computePauseDistance(self protocol.PublicKey, validators *pr
 	for index, validator := range validators.Validators() {
 		status, isConnected := t.connected[validator.PublicKey]
 		isUnreachable := !isConnected && validator.PublicKey != self
-		switch isLow := t.isSpaceLow[validator.PublicKey]; {
-		case isLow && isUnreachable:
-			disconnectedLowPower += validator.Power
-		case isLow:
+		if t.isSpaceLow[validator.PublicKey] {
 			lowPower += validator.Power
-		case isUnreachable:
+		} else if isUnreachable {
 			unknownPower += validator.Power
 		}
-		switch {
-		case validator.PublicKey == self:
-			ownPower = validator.Power
-		case isUnreachable:
+		if isUnreachable {
 			observingPower += min(validator.Power, relayPowers[index])
-		case status == nil || status.PauseDistance != 1:
-			nonObservingPower += validator.Power
-		default:
+		} else if status != nil && status.PauseDistance == 1 {
 			observingPower += validator.Power
 			if code := wire.RelayedObserverOffset + index; code <= math.MaxUint8 {
 				relayedObservation = uint8(code)
 			}
 		}
 	}
-	isObserver, isUnanimous := validators.ExceedsOneThird(lowPower+disconnectedLowPower), observingPower > 0 && nonObservingPower == 0
 	switch {
-	case validators.ExceedsOneThird(lowPower), isObserver && (nonObservingPower == 0 || validators.ExceedsOneThird(ownPower+observingPower)):
+	case validators.ExceedsOneThird(lowPower):
 		return 1, 0
-	case isObserver:
-		return 0, 1
-	case validators.ExceedsOneThird(lowPower+disconnectedLowPower+unknownPower) && (isUnanimous || validators.ExceedsOneThird(observingPower)):
+	case validators.ExceedsOneThird(lowPower+unknownPower) && validators.ExceedsOneThird(observingPower):
 		return 2, relayedObservation
 	}
 	return 0, relayedObservation

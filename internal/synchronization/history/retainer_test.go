@@ -307,41 +307,11 @@ func listPauses(t *testing.T, missingLinks ...[2]int) (pauses []bool) {
 }
 
 func TestPaymentsPauseDespiteMissingLinks(t *testing.T) {
-	for _, missingLinks := range [][][2]int{{{0, 3}}, {{0, 2}, {0, 3}}, {{0, 3}, {1, 2}}} {
+	for _, missingLinks := range [][][2]int{{{0, 3}}, {{0, 3}, {1, 2}}} {
 		t.Run(fmt.Sprint(missingLinks), func(t *testing.T) {
 			require.Equal(t, []bool{true, true, true, true, true}, listPauses(t, missingLinks...))
 		})
 	}
-}
-
-// listPausesAfterRecovery removes lostLinks while validators 2 and 3 are low, and requires that all nodes stay
-// paused. It reports whether a follower of validator 0, and each validator, pauses after both have space again.
-func listPausesAfterRecovery(t *testing.T, lostLinks ...[2]int) (pauses []bool) {
-	runCluster(t, func(c *cluster) {
-		nodes := append([]*testNode{c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[0])}, c.validators...)
-		setForeignSize := func(size int64) {
-			c.validators[2].foreignSize.Store(size)
-			c.validators[3].foreignSize.Store(size)
-			time.Sleep(settlingTime)
-		}
-		setForeignSize(c.validators[2].fs.UsedSize() / 8)
-		for _, link := range lostLinks {
-			setLink(c.validators[link[0]], c.validators[link[1]], false)
-		}
-		time.Sleep(settlingTime)
-		for index, n := range nodes {
-			require.NotEmpty(c.t, n.GetStorage().PauseReason, "node %d", index)
-		}
-		setForeignSize(0)
-		for _, n := range nodes {
-			pauses = append(pauses, n.GetStorage().PauseReason != "")
-		}
-	})
-	return pauses
-}
-
-func TestPauseEndsAtAValidatorThatLostItsLinksToTheLowOnes(t *testing.T) {
-	require.Equal(t, make([]bool, 5), listPausesAfterRecovery(t, [2]int{0, 2}, [2]int{0, 3}))
 }
 
 func TestOneValidatorCannotPausePaymentsWhileAnotherIsDown(t *testing.T) {
