@@ -10,7 +10,7 @@
 
 **What failed.** The first fix read only `/run/nerova`, and so missed every other unit. Refusing to move a record that names no directory was rejected, because every home that an earlier build ran last is such a record.
 
-A model that tested the search found two regressions. A stalled FUSE mount below `/run` blocked every command, so the search now skips links and mounts outside memory (`TestMarkSearchEntersNoOtherMountOrLink`). The mark of a retired directory fenced an intact record, so one that is older than the node's own is ignored (`TestMarkOfARetiredRuntimeDirectoryFencesNoIntactRecord`).
+A model that tested the search found two regressions. A stalled FUSE mount below `/run` blocked every command, so the search now skips links and mounts outside memory (`TestMarkSearchEntersNoOtherMountOrLink`). The mark of a retired directory fenced an intact record, so one that is older than the node's own is ignored (`TestMarkOfARetiredRuntimeDirectoryFencesNoIntactRecord`). That requires a vote in the new directory, because another model lost a payment after one fenced start there (`TestFencedStartInANewRuntimeDirectoryHidesNoMark`).
 
 **Cost.** A command lists those directories. A local user who can write to one of them can plant a mark, which fences the validator after its next command.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A node that is not current asks for the transitions while a peer claims to have pruned its next block. A certified transition above its log proves that it is behind, and the usual rule then selects a snapshot. Both validators of the original case now catch up.
 
+That applies only to a node outside the certified set. At first it applied to members too, and a model that tested it halted the network, because two needed validators were fenced after their snapshots.
+
 Ignoring stalled validators was rejected. During a loss of the quorum, one false height would then make all remaining validators wait for a snapshot that no node offers.
 
 **Cost.** One query of every peer each 10 s in that state.

@@ -106,8 +106,12 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		}
 	} else if transitions, _ := n.network.fetcher.GetHistory(); awaitsValidators(mode) && transitions.GetLatest().Header.Height > n.chain.Log().Height() {
 		// Validators that were removed together confirm each other's head. A certified transition refutes them.
-		status = n.GetStatus()
-		status.NetworkHeight = transitions.GetLatest().Header.Height
+		// A remaining member keeps waiting for the blocks, because the fence after a snapshot could halt the network.
+		current := n.GetStatus()
+		if _, isMember := transitions.GetLatest().NextValidators.FindIndex(current.PublicKey); !isMember {
+			status = current
+			status.NetworkHeight = transitions.GetLatest().Header.Height
+		}
 	}
 	if status.NetworkHeight <= status.Header.Height {
 		*monitor = catchup.Monitor{}

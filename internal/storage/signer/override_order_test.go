@@ -122,3 +122,15 @@ func TestOriginalDiskIsFencedOnlyIfItsReplacementHasVoted(t *testing.T) {
 		require.ErrorIs(t, signBallot(openWithVolatileMark(t, original), newPrevote(6)), expectedErr)
 	}
 }
+
+func TestFencedStartInANewRuntimeDirectoryHidesNoMark(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	fileCopy := fs.Clone()
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), fileCopy.MkdirAll(newDirectory)))
+	copyRuntimeDirectory(t, fs, fileCopy)
+	signer, err := OpenWithRuntimeDirectory(fileCopy, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, signer.Close())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+}

@@ -91,8 +91,8 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
 			_ = other.file.load(record.publicKey)
-			if other.loadOrigin(); other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
-				continue // The node has used m since, and lowers no other mark.
+			if other.loadOrigin(); m.file.step.Height > 0 && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
+				continue // The node has voted with m since, and lowers no other mark.
 			}
 			if err := other.checkRecord(record); err != nil {
 				m.file.path, m.file.step, m.origin = path, other.file.step, other.origin
