@@ -16,6 +16,24 @@ type chainCheck struct {
 	// attemptedHeight and completedHeight are the log's heights at the last comparison and the last successful one.
 	attemptedHeight, completedHeight uint64
 	dueAt                            time.Time
+	// fileSizes, by path, and the log's earliestHeight are those of the last comparison.
+	fileSizes      map[string]int64
+	earliestHeight uint64
+}
+
+// recordFiles restarts the comparison from height 0 if a file of directory is new or changed, unless log has just pruned it.
+func (c *chainCheck) recordFiles(log *blocklog.Log, directory string) {
+	files, _ := log.ListPrunedFiles(directory) // The comparison reports this error.
+	fileSizes, earliestHeight := map[string]int64{}, log.EarliestHeight()
+	for _, file := range files {
+		path := file.GetPath()
+		fileSizes[path] = file.MeasureSize()
+		wasPruned := c.earliestHeight <= file.FirstHeight && file.FirstHeight < earliestHeight
+		if fileSizes[path] != c.fileSizes[path] && !wasPruned {
+			c.completedHeight = 0
+		}
+	}
+	c.fileSizes, c.earliestHeight = fileSizes, earliestHeight
 }
 
 // separateAbandonedBlocks compares UnarchivedDirectory with the log if that is due, or if the last comparison
@@ -27,6 +45,7 @@ func (p *pruner) separateAbandonedBlocks(ctx context.Context, requiredHeight uin
 		return
 	}
 	check.attemptedHeight = p.Log.Height()
+	check.recordFiles(p.Log, p.UnarchivedDirectory)
 	movedPaths, err := p.Log.SeparateAbandonedBlocks(p.UnarchivedDirectory, check.completedHeight, ctx.Err)
 	check.dueAt = time.Now().Add(chainCheckInterval)
 	if len(movedPaths) > 0 {

@@ -32,3 +32,29 @@ func TestAbandonedFilesAreSeparatedBeforeTheKeptBlocksArePruned(t *testing.T) {
 		require.NotEmpty(t, n.listBlockFiles(t, "/blocks/unarchived/abandoned"))
 	})
 }
+
+func TestAbandonedFilesThatAreCopiedToARunningNodeAreSeparated(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n := c.startNode(nodeinfo.RetentionFixed, "", 0)
+		appendBlocks(t, n.log, 3*blockCount, 0, 0)
+		time.Sleep(3 * chainCheckInterval)
+		require.Greater(t, n.log.EarliestHeight(), uint64(blockCount+30))
+		abandoned, err := blocklog.Open(n.fs, "/previous", blocklog.Options{BlockFileSize: 1500})
+		require.NoError(t, err)
+		appendBlocks(t, abandoned, blockCount+1, 0, 0)
+		appendBlocks(t, abandoned, blockCount+30, 1, 0)
+		require.NoError(t, abandoned.Prune(blockCount+20, "/blocks/unarchived"))
+		time.Sleep(2 * chainCheckInterval)
+
+		files, err := n.log.ListPrunedFiles("/blocks/unarchived")
+		require.NoError(t, err)
+		for _, file := range files {
+			log, err := file.Open()
+			require.NoError(t, err)
+			last, err := log.ReadHeader(log.Height())
+			require.NoError(t, err)
+			require.Zero(t, last.Header.ProposerIndex, file.GetPath())
+		}
+		require.NotEmpty(t, n.listBlockFiles(t, "/blocks/unarchived/abandoned"))
+	})
+}
