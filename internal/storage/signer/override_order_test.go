@@ -134,3 +134,17 @@ func TestFencedStartInANewRuntimeDirectoryHidesNoMark(t *testing.T) {
 	require.NoError(t, signer.Close())
 	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
 }
+
+func TestUnusedOverrideOfAMissingRecordKeepsTheVolatileMark(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	image := fs.CloneImage()
+	signer = openWithVolatileMark(t, fs)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.OverrideFence(), signer.Close()))
+
+	copyRuntimeDirectory(t, fs, image)
+	require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(9)), ErrFenced)
+	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(9)), "the override holds on its own disk")
+}

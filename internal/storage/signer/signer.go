@@ -334,15 +334,15 @@ func (s *Signer) OverrideFence() error {
 	if err := s.markFile.checkOverride(record.Record); err != nil {
 		return err
 	}
-	return s.storeOverride(record)
+	return s.storeOverride(record, false)
 }
 
 // storeOverride is storeRecord for a record that was just overridden. The caller holds writeMutex.
-func (s *Signer) storeOverride(record storedRecord) error {
+func (s *Signer) storeOverride(record storedRecord, discardsVotes bool) error {
 	if err := s.storeRecord(record); err != nil {
 		return err
 	}
-	return s.volatileMark.lowerForOverride(loadedRecord{storedRecord: s.getRecordOrZero(), binding: s.recordFile.binding})
+	return s.volatileMark.lowerForOverride(loadedRecord{storedRecord: s.getRecordOrZero(), binding: s.recordFile.binding}, discardsVotes)
 }
 
 // WasOverridden reports whether the record has ever been overridden, even if Record.IsOverridden has ended.
@@ -362,7 +362,7 @@ func (s *Signer) DiscardVotes() error {
 	}
 	// If the record was lost, only the volatile mark has the height that precedesOverride needs.
 	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.file.step.Height, minClearedFenceHeight)
-	return s.storeOverride(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight})
+	return s.storeOverride(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight}, true)
 }
 
 // SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the

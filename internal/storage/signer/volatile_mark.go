@@ -103,10 +103,11 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 	return nil
 }
 
-// lowerForOverride lowers the mark to record, which was just overridden. A failure matters only if the
-// node could not tell that the override followed the mark, as on a file system without birth times.
-func (m *volatileMark) lowerForOverride(record loadedRecord) error {
-	if record.checkReaches(m.file.step, m.file.path) == nil {
+// lowerForOverride lowers the mark to record, which was just overridden, if the node could not tell that the
+// override followed the mark, as on a file system without birth times. Otherwise the mark still protects other
+// disks until the node starts. If discardsVotes, the signed heights are abandoned, so it always tries.
+func (m *volatileMark) lowerForOverride(record loadedRecord, discardsVotes bool) error {
+	if record.checkReaches(m.file.step, m.file.path) == nil || (!discardsVotes && m.precedesOverride(record)) {
 		return nil
 	}
 	file, err := m.file.fs.Open(m.file.path, vfs.ReadWrite)
