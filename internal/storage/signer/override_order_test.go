@@ -148,3 +148,22 @@ func TestUnusedOverrideOfAMissingRecordKeepsTheVolatileMark(t *testing.T) {
 	require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(9)), ErrFenced)
 	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(9)), "the override holds on its own disk")
 }
+
+func TestCommandFindsTheHighestOfSeveralVolatileMarks(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	image := fs.CloneImage()
+	signer = openWithVolatileMark(t, fs)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
+	copyRuntimeDirectory(t, fs, image)
+	require.NoError(t, errors.Join(fs.MkdirAll(newDirectory), image.MkdirAll(newDirectory)))
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), signer.Close()))
+
+	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents))
+	require.EqualValues(t, 8, openSigner(t, image).GetForgottenCommitHeight())
+}

@@ -82,11 +82,9 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 }
 
 // detectRollback is checkRecord for this mark and for those below searchRoots, because an image may
-// name no runtime directory, or an earlier one. The first mark that is ahead of record replaces m.
+// name no runtime directory, or an earlier one. The highest mark that is ahead of record replaces m.
 func (m *volatileMark) detectRollback(record loadedRecord) error {
-	if err := m.checkRecord(record); err != nil {
-		return err
-	}
+	rollbackErr, highest := m.checkRecord(record), *m
 	for _, root := range m.searchRoots {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
@@ -94,13 +92,15 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 			if other.loadOrigin(); m.file.step.Height > 0 && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
 				continue // The node has voted with m since, and lowers no other mark.
 			}
-			if err := other.checkRecord(record); err != nil {
-				m.file.path, m.file.step, m.origin = path, other.file.step, other.origin
-				return err
+			if err := other.checkRecord(record); err != nil && (rollbackErr == nil || highest.file.step.CompareStep(other.file.step) < 0) {
+				rollbackErr, highest = err, other
 			}
 		}
 	}
-	return nil
+	if rollbackErr != nil {
+		m.file.path, m.file.step, m.origin = highest.file.path, highest.file.step, highest.origin
+	}
+	return rollbackErr
 }
 
 // lowerForOverride lowers the mark to record, which was just overridden, if the node could not tell that the
