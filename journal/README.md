@@ -178,6 +178,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-restart-questions](concurrent-restart-questions.md): can-restart approved three operators at once.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
+- [copied-files-were-not-compared](copied-files-were-not-compared.md): Files copied into `unarchived/` were not compared.
 - [copied-unarchived-files-are-not-compared](copied-unarchived-files-are-not-compared.md): Files copied into `unarchived/` are compared only at a start.
 - [correction-without-the-first-payer](correction-without-the-first-payer.md): A settlement paid again if its correction omitted the first payer.
 - [counterparty-id-was-a-conflict](counterparty-id-was-a-conflict.md): A counterparty's own ID made a settlement a conflict.
@@ -207,6 +208,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [false-expiry](false-expiry.md): A false expiry was believed.
 - [file-hid-double-payment](file-hid-double-payment.md): A payment file did not report a row that release 4 had paid too.
 - [file-restore-erased-runtime-mark](file-restore-erased-runtime-mark.md): A file copy lowered the mark in memory.
+- [first-mark-hid-the-highest](first-mark-hid-the-highest.md): The first mark in memory hid a higher one.
 - [follower-hides-clock-skew](follower-hides-clock-skew.md): A follower reported no clock skew.
 - [follower-relays-to-isolated-seed](follower-relays-to-isolated-seed.md): A follower relayed payments only to a seed that was cut off.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
@@ -379,6 +381,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
 - [unreserved-restart-ignored-reservations](unreserved-restart-ignored-reservations.md): can-restart ignored reservations if it could not reserve.
+- [unused-override-erased-the-mark](unused-override-erased-the-mark.md): An unused override erased the mark in memory.
 - [unused-override-erases-the-mark](unused-override-erases-the-mark.md): An unused override erases the mark in memory.
 - [upgrade-status-mixed-heights](upgrade-status-mixed-heights.md): The upgrade status mixed two heights.
 - [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.

@@ -8,8 +8,8 @@
 
 **Fix.** The comparison uses the birth time that the record stores of its own file. A record that release 3 wrote last stores none, so it is never exempt from the mark.
 
-**What failed.** The first fix used the actual birth time for such a record, so its copy still lowered the mark. The second fenced a validator that ran release 3 after an override by this build, as a model that tested it found. Every override now lowers the mark (`TestUpgradeFromRelease3AfterAbandonedBlocksIsNotFenced`).
+**What failed.** The first fix used the actual birth time for such a record, so its copy still lowered the mark. The second fenced a validator that ran release 3 after an override by this build, as a model that tested it found. An override that abandons blocks now lowers the mark (`TestUpgradeFromRelease3AfterAbandonedBlocksIsNotFenced`).
 
-**Cost.** A record that release 3 wrote last and that is behind the mark is fenced at an upgrade, even after an override by an earlier build. Release 3 does not lower `signing.mark` either.
+**Cost.** A record that release 3 wrote last and that is behind the mark is fenced at an upgrade, even after an override, unless this build abandoned blocks. Release 3 does not lower `signing.mark` either.
 
 **Test.** `TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark` and `TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark`. On four processes, with the first override by release 3, the earlier build accepted the second override and this one refused it.

@@ -14,6 +14,8 @@ Ignoring stalled validators was rejected. During a loss of the quorum, one false
 
 **Cost.** One query of every peer each 10 s in that state.
 
-**Test.** `TestValidatorsThatMissedATransitionTogetherLoadASnapshot` fails without the fix.
+**What remains.** Two members in that state wait for a node that has their next block. A snapshot would fence them, and a fenced validator cannot end a halt. Choosing one while a peer's height advances was rejected, because one false claim would then fence them.
+
+**Test.** `TestValidatorsThatWereRemovedTogetherLoadASnapshot` fails without the fix. It replaces a test whose two validators stayed members, and which so required the snapshot that halts the network. That scenario and its assertion are the expected failure in `TestNeededValidatorsThatMissedATransitionTogetherCatchUp`, which then requires that blocks resume once a node with every block starts.
 
 **No wrong answer.** We suspected that such a pair also serves its old state as current. Two removed validators that had held 80% of the power answered none of 3,525 reads while they reached only each other: running on, restarted, restored from backups, restored from file copies, or with empty data directories.

@@ -37,11 +37,19 @@ func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...sce
 
 func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, events ...scenario.Event) *agedNetwork {
 	t.Helper()
+	return createNetworkWithRemovals(t, accounts, blockCount, blockFileSize, nil, events...)
+}
+
+func createNetworkWithRemovals(
+	t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, removedIndexes []int, events ...scenario.Event,
+) *agedNetwork {
+	t.Helper()
 	plan := newFastScenario(4, 1, events...)
 	plan.Binaries = map[int]string{1: "nerova-5"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
-		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, blockFileSize)
+		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1, RemovedIndexes: removedIndexes},
+		blockFileSize)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	for index := range plan.Validators {
