@@ -84,7 +84,7 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 // detectRollback is checkRecord for this mark and for those below searchRoots, because an image may
 // name no runtime directory, or an earlier one. The highest mark that is ahead of record replaces m.
 func (m *volatileMark) detectRollback(record loadedRecord) error {
-	rollbackErr, highest := m.checkRecord(record), *m
+	rollbackErr, highest := m.checkRecord(record), m
 	for _, root := range m.searchRoots {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
@@ -93,7 +93,7 @@ func (m *volatileMark) detectRollback(record loadedRecord) error {
 				continue // The node has voted with m since, and lowers no other mark.
 			}
 			if err := other.checkRecord(record); err != nil && (rollbackErr == nil || highest.file.step.CompareStep(other.file.step) < 0) {
-				rollbackErr, highest = err, other
+				rollbackErr, highest = err, &other
 			}
 		}
 	}
