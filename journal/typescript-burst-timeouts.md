@@ -20,6 +20,6 @@
 
 The burst has almost no margin, so a program should limit itself to about 100 concurrent calls. A longer delay was rejected, because a silent node would use up the attempt. So was asking the nodes one by one, which costs 500 ms for each silent node in each read.
 
-**Cost.** Reads that are in progress when the confirming node becomes silent take up to 500 ms longer. Later reads use another node, and stay there although it is distant: a model that tested this measured 320 ms instead of 12 ms.
+**Cost.** Reads that are in progress when the confirming node becomes silent take up to 500 ms longer. Later reads use another node. That they stayed at a distant one needed [its own fix](typescript-kept-distant-confirming-node.md).
 
 **Test.** `clients/typescript/test/confirmation.test.ts`. Its test "expected failure: the latency of a burst adds no confirmation requests" shows what remains.

@@ -8,6 +8,7 @@ import { readStateProof } from "./state.js";
 import { runSurvey, SILENCE_TIMEOUT_MS, SURVEY_GROUP_SIZE } from "./survey.js";
 
 const OPTIONAL_CONFIRMATION_TIMEOUT_MS = 2000;
+const CONFIRMING_URL_RENEWAL_INTERVAL_MS = 3000;
 
 export interface StateQuery {
   keys: Uint8Array[];
@@ -122,7 +123,9 @@ async function confirmBareValues(
     Math.ceil(pool.attemptTimeoutMs * 0.8),
     usableCount === 2 ? OPTIONAL_CONFIRMATION_TIMEOUT_MS : Infinity,
   );
-  const firstUrl = pool.confirmingUrl === source.endpoint ? undefined : pool.confirmingUrl;
+  const isRenewal = performance.now() >= pool.confirmingUrlRenewalMs;
+  if (isRenewal) pool.confirmingUrlRenewalMs = performance.now() + CONFIRMING_URL_RENEWAL_INTERVAL_MS;
+  const firstUrl = isRenewal || pool.confirmingUrl === source.endpoint ? undefined : pool.confirmingUrl;
   const hedgeDelayMs = firstUrl ? Math.min(SILENCE_TIMEOUT_MS, pool.attemptTimeoutMs * 0.1) : undefined;
   const queries = pool.listQueries((node) => compareValues(node).catch(recordFailure), {
     firstUrl,
@@ -137,7 +140,8 @@ async function confirmBareValues(
   });
   await source.waitForSharedWork(survey);
   const [confirmingUrl] = await survey;
-  pool.confirmingUrl = confirmingUrl;
+  // A read that started before a renewal must not restore the slower node.
+  if (confirmingUrl !== firstUrl) pool.confirmingUrl = confirmingUrl;
   if (confirmingUrl === undefined && (isDisputed || usableCount > 2))
     throw new Error(
       `${source.endpoint} sent a value without a proof, and no other listed node confirms it: ${failure}`,

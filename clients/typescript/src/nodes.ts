@@ -44,6 +44,8 @@ export class NodePool {
   readonly clock = new BlockClock();
   /** The endpoint that was the first to confirm the latest value without a proof. */
   confirmingUrl?: string;
+  /** The value of performance.now() from which one confirmation ignores confirmingUrl, to find a faster node. */
+  confirmingUrlRenewalMs = 0;
   readonly #options: PoolOptions;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();

@@ -14,14 +14,17 @@ const CORRECT_VALUE = 1;
 const FALSE_VALUE = 2;
 const TICK_MS = 50;
 const BURST_LATENCY_MS = 700;
+const DISTANT_LATENCY_MS = 300;
 
-/** Mocks four nodes and setTimeout. Node 0 is the source of each read, and node 1 has confirmed the first. */
+/** Mocks four nodes and the timers. Node 0 is the source of each read, and node 1 has confirmed the first. */
 async function createFixture(context: TestContext, attemptTimeoutMs = 600_000) {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
-  const responses: (number | "silent" | "failed" | "delayed")[] = Array(4).fill(CORRECT_VALUE);
+  const responses: (number | "silent" | "failed" | "delayed" | "distant")[] = Array(4).fill(CORRECT_VALUE);
   const urls = responses.map((_, index) => `http://node${index}.invalid`);
   let requestCount = 0;
+  const clock = { nowMs: 0 };
+  context.mock.method(performance, "now", () => clock.nowMs);
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(AbortSignal, "timeout", () => new AbortController().signal);
   context.mock.method(
@@ -32,10 +35,10 @@ async function createFixture(context: TestContext, attemptTimeoutMs = 600_000) {
       if (method !== "GetState") return {};
       requestCount++;
       let response = responses[urls.indexOf(this.endpoint)]!;
-      if (response === "delayed")
-        response = await new Promise<number>((resolve) =>
-          setTimeout(resolve, BURST_LATENCY_MS, CORRECT_VALUE),
-        );
+      if (response === "delayed" || response === "distant") {
+        const latencyMs = response === "delayed" ? BURST_LATENCY_MS : DISTANT_LATENCY_MS;
+        response = await new Promise<number>((resolve) => setTimeout(resolve, latencyMs, CORRECT_VALUE));
+      }
       if (response === "silent") return new Promise(() => {});
       if (response === "failed") throw new Error("connection refused");
       const proof = concatBytes(new Uint8Array(4), encodeBytes(concatBytes(KEY, Uint8Array.of(1, response))));
@@ -69,7 +72,7 @@ async function createFixture(context: TestContext, attemptTimeoutMs = 600_000) {
     return { outcome, requestCount };
   };
   assert.deepEqual(await runRead(), { outcome: CORRECT_VALUE, requestCount: 4 });
-  return { responses, runRead };
+  return { responses, runRead, clock, pool, source, urls };
 }
 
 test("an unproven read takes two requests while the last confirming node agrees", async (context) => {
@@ -89,6 +92,18 @@ test("a silent confirming node is replaced within a short attemptTimeoutMs", asy
   const { responses, runRead } = await createFixture(context, 300);
   responses[1] = "silent";
   assert.deepEqual(await runRead(), { outcome: CORRECT_VALUE, requestCount: 4 });
+});
+
+test("one read of a burst replaces a distant confirming node after 3 s", async (context) => {
+  const { responses, runRead, clock, pool, source, urls } = await createFixture(context);
+  responses[1] = "distant";
+  assert.deepEqual(await runRead(), { outcome: CORRECT_VALUE, requestCount: 2 });
+  clock.nowMs += 3000;
+  // The second read ends last, with a confirmation of the distant node.
+  const firstRead = fetchState(pool, source, KEY);
+  assert.deepEqual(await runRead(), { outcome: CORRECT_VALUE, requestCount: 5 });
+  await firstRead;
+  assert.equal(pool.confirmingUrl, urls[2]);
 });
 
 test("a false value is rejected after earlier reads were confirmed", async (context) => {
