@@ -29,7 +29,7 @@ func (d *dispatcher) createGroup(ctx context.Context) *contextGroup {
 		d.mutex.Lock()
 		defer d.unlock()
 		for _, s := range slices.Backward(group.submissions) {
-			d.finishSubmission(s, nil, ctx.Err())
+			d.finishWithContextError(s, ctx.Err())
 		}
 	})
 	d.groups[group.done] = group

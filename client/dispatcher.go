@@ -51,6 +51,9 @@ type submission struct {
 	avoidedUntil time.Time
 	// consulted lists the nodes that answered "unavailable", and so have no receipt.
 	consulted []*endpoint
+	// permanentFailure is the latest permanent failure of a stream that had a copy.
+	// It outlasts endpoint.failure, which a heartbeat clears.
+	permanentFailure error
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
 	refusal        *protocol.Refusal
 	isRefusalFinal bool
@@ -237,10 +240,31 @@ func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
 	reason := "no node answered"
 	if s.refusal != nil {
 		reason = s.refusal.Error()
-	} else if failure := d.endpoints[s.options.endpointIndex].failure; isPermanent(failure) {
+	} else if failure := d.findPermanentFailure(s); failure != nil {
 		reason = failure.Error()
 	}
 	d.finishSubmission(s, nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, reason))
+}
+
+// finishWithContextError quotes a permanent failure without wrapping it, because it may be a refusal.
+func (d *dispatcher) finishWithContextError(s *submission, err error) {
+	if failure := d.findPermanentFailure(s); failure != nil {
+		err = fmt.Errorf("%w; %s", err, failure.Error())
+	}
+	d.finishSubmission(s, nil, err)
+}
+
+// findPermanentFailure returns a permanent failure of an endpoint that s may use, or nil.
+func (d *dispatcher) findPermanentFailure(s *submission) error {
+	if s.permanentFailure != nil {
+		return s.permanentFailure
+	}
+	for _, e := range d.listCandidates(s.options) {
+		if e.failure != nil && isPermanent(e.failure) {
+			return e.failure
+		}
+	}
+	return nil
 }
 
 // addAttempt queues a copy of s on a usable endpoint, if there is one.

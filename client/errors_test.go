@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
 func FuzzDecodeRefusal(f *testing.F) {
@@ -46,4 +49,53 @@ func TestUnknownOutcomeNamesTheDenialOfTheToken(t *testing.T) {
 	err := (<-results).err
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.ErrorContains(t, err, errDenied.Error())
+}
+
+// The test replaces the endpoints' streams, so no request is sent and no heartbeat clears a failure.
+func TestContextErrorNamesAPermanentFailureOfAnyEndpoint(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		failure           error
+		endsSubmittedCopy bool
+	}{
+		"denied handshake":                {errDenied, false},
+		"refused call":                    {protocol.NewRefusal(protocol.RefusalMalformed, "test"), false},
+		"denied copy, and then heartbeat": {errDenied, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2)
+			ledger := c.newClient(Config{HedgeDelay: time.Hour, RetryTimeout: time.Hour})
+			d, denying := ledger.dispatcher, ledger.endpoints[1]
+			d.mutex.Lock()
+			for _, e := range ledger.endpoints {
+				e.stream = &settleStream{dispatcher: d, endpoint: e}
+				d.markUnhealthy(e, errors.New("connection refused"), time.Now(), time.Hour)
+			}
+			d.unlock()
+			ctx, cancel := context.WithCancel(t.Context())
+			results := submitAll(ctx, ledger, c.SignTransfers(1))
+
+			d.mutex.Lock()
+			if test.endsSubmittedCopy {
+				for s := range d.iterateSubmissions {
+					d.addAttemptAt(s, denying, time.Now())
+				}
+			}
+			stream := denying.stream
+			d.unlock()
+			stream.handleFailure(test.failure)
+			d.mutex.Lock()
+			if test.endsSubmittedCopy {
+				denying.stream, denying.failure = stream, nil
+			}
+			d.unlock()
+			cancel()
+
+			err := (<-results).err
+			require.ErrorIs(t, err, context.Canceled)
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
+			require.ErrorContains(t, err, test.failure.Error())
+			require.Empty(t, GetRefusalCode(err))
+		})
+	}
 }

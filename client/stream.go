@@ -128,7 +128,11 @@ func (s *settleStream) handleFailure(cause error) {
 		affected = append(affected, a.submission)
 		a.remove()
 	}
+	isFailurePermanent := isPermanent(s.endpoint.failure)
 	for _, submission := range affected {
+		if isFailurePermanent {
+			submission.permanentFailure = s.endpoint.failure
+		}
 		d.advanceSubmission(submission, now)
 	}
 }
