@@ -44,7 +44,7 @@ type PaymentResult struct {
 	// IsPaid means that Status is PaymentPaid, through this call or an earlier one.
 	IsPaid bool
 	// Receipt is that of this call's transaction. If Status is PaymentOpen, it has the
-	// reason, and another call can still pay.
+	// reason, and another call can still pay. It is nil if nodes refused the cancel of a consumed key.
 	Receipt *protocol.Receipt
 	// Release4KeyError is the error of CloseRelease4Key, which PayOnce calls unless Status is PaymentOpen. It does not affect IsPaid.
 	Release4KeyError error
@@ -99,6 +99,11 @@ func (c *Client) cancelSelectedKey(ctx context.Context, p Payment, signers []pro
 	result, err := c.submitAndResolve(ctx, cancel, contents, signers)
 	if err == nil && result.Status == PaymentOpen {
 		err = fmt.Errorf("the result is %s", result.Receipt.Result.Code)
+	} else if GetRefusalCode(err) == protocol.RefusalUnknownSender {
+		// Release 4 may have paid a settlement with the key of another payer, for whom signers cannot act.
+		if status, readErr := c.GetKeyStatus(ctx, contents.Account, contents.Key); readErr == nil && status.Status == keyed.StatusConsumed {
+			result, err = c.resolveConsumedKey(ctx, result, contents)
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("cancel payment ID %q, which belongs to account %s: %w", p.ID, contents.Account, err)
@@ -199,25 +204,31 @@ func (c *Client) submitAndResolve(ctx context.Context, operation protocol.Operat
 	case code == protocol.ResultKeyCanceled || (code == protocol.ResultSucceeded && isCancel):
 		result.Status = PaymentCanceled
 	case code == protocol.ResultSucceeded:
-		result.Status, result.Consumer = PaymentPaid, &committed
+		result.Status, result.Consumer, result.IsPaid = PaymentPaid, &committed, true
 	case code == protocol.ResultKeyConsumed:
-		resolution, err := c.resolvePayment(ctx, contents)
-		if err != nil {
-			if result.Status = PaymentConsumed; errors.As(err, new(*protocol.Refusal)) {
-				err = errors.New(err.Error()) // Wrapped, the refusal of a read would state that the payment has not executed.
-			}
-			return result, fmt.Errorf("%w: %w", ErrPaymentConsumed, err)
-		}
-		result.Resolution = resolution
+		return c.resolveConsumedKey(ctx, result, contents)
 	}
-	result.IsPaid = result.Status == PaymentPaid
-	switch result.Status {
+	return result, nil
+}
+
+// resolveConsumedKey completes result with the payment that consumed the key of contents.
+func (c *Client) resolveConsumedKey(ctx context.Context, result PaymentResult, contents payment.Payment) (PaymentResult, error) {
+	resolution, err := c.resolvePayment(ctx, contents)
+	if err != nil {
+		if result.Status = PaymentConsumed; errors.As(err, new(*protocol.Refusal)) {
+			err = errors.New(err.Error()) // Wrapped, the refusal of a read would state that the payment has not executed.
+		}
+		return result, fmt.Errorf("%w: %w", ErrPaymentConsumed, err)
+	}
+	switch result.Resolution = resolution; result.Status {
+	case PaymentPaid:
+		result.IsPaid = true
+		return result, nil
 	case PaymentConflict:
 		return result, fmt.Errorf("%w, by transaction %s", ErrPaymentConflict, result.Consumer.Receipt.Result.ID)
-	case PaymentConsumed:
-		return result, ErrPaymentConsumed
 	default:
-		return result, nil
+		result.Status = PaymentConsumed
+		return result, ErrPaymentConsumed
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"
@@ -91,6 +92,56 @@ func TestLimitedTokenDoesNotReportAPaidSettlementAsCanceled(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.ErrorContains(t, err, other.String())
 	require.NotEqual(t, PaymentCanceled, result.Status)
+}
+
+func TestRefusedCancelReportsTheProvenConsumerOfAnotherPayersKey(t *testing.T) {
+	t.Parallel()
+	c, ownerKey, otherKey, amount := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1}), protocol.NewKeyFromSeed([32]byte{2}), protocol.NewAmount(1)
+	if ownerKey.PublicKey().Address().String() > otherKey.PublicKey().Address().String() {
+		ownerKey, otherKey = otherKey, ownerKey
+	}
+	owner, other := ownerKey.PublicKey().Address(), otherKey.PublicKey().Address()
+	swap := Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{{From: other, To: owner, Amount: amount}, {From: owner, To: other, Amount: amount}}}}
+	operation, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
+	require.NoError(t, err)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	transaction, err := ledger.SignFor(other, operation, otherKey, ownerKey)
+	require.NoError(t, err)
+	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
+	c.waitForPending(0, 1)
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version, Writes: []trie.Entry{newKeyEntry(other, paid.Key, keyed.StatusConsumed)}})
+	require.NoError(t, (<-results).err)
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalUnknownSender))
+
+	result, err := ledger.CancelPayment(t.Context(), swap, ownerKey)
+	require.NoError(t, err)
+	require.True(t, result.IsPaid)
+	require.Equal(t, transaction.ID(), result.Consumer.Receipt.Result.ID)
+	require.Nil(t, result.Receipt)
+
+	swap.ID = "open"
+	result, err = ledger.CancelPayment(t.Context(), swap, ownerKey)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.Empty(t, result.Status)
+}
+
+func TestCancelOfAMintNamesAnAssetThatTheAccountHoldsOrIssues(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	issuer, holder, otherIssuer := protocol.Address{1}, protocol.Address{2}, protocol.Address{3}
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version, Writes: []trie.Entry{
+		{Key: protocol.ComputeAssetKey(0), Value: codec.Encode(protocol.Asset{Code: "EUR", Issuer: issuer})},
+		{Key: protocol.ComputeAssetKey(1), Value: codec.Encode(protocol.Asset{Code: "USD", Issuer: otherIssuer})},
+		{Key: protocol.ComputeBalanceKey(holder, 1), Value: codec.Encode(protocol.NewAmount(1))},
+	}})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	for account, expected := range map[protocol.Address]protocol.AssetID{issuer: 0, holder: 1, otherIssuer: 1} {
+		cancel, err := ledger.PrepareCancel(t.Context(), Payment{ID: "issue", From: account, Operation: protocol.Mint{To: issuer, Amount: protocol.NewAmount(1)}})
+		require.NoError(t, err)
+		require.Equal(t, expected, cancel.Asset, "account %s", account)
+	}
 }
 
 type failedKeyService struct {

@@ -34,8 +34,8 @@ function readSignerSet(reader: Reader): { threshold: number; publicKeys: Uint8Ar
 }
 
 /**
- * Returns an asset for a cancel, which must name one that the account has held. The payer of a
- * settlement may receive an asset only in that settlement, and may have held none of its assets.
+ * Returns an asset for a cancel, which must name one that the account has held or issues. The payer
+ * of a settlement may receive an asset only in that settlement, and may have held none of its assets.
  */
 export async function findCancelAsset(
   readState: StateReader,
@@ -43,14 +43,22 @@ export async function findCancelAsset(
 ): Promise<number | undefined> {
   if (payment.type === "settlement")
     return findHeldAsset(readState, account, new Set(payment.legs.map((leg) => leg.assetId)));
-  // The account of a mint or a burn issues its asset.
-  if (payment.type !== "transfer") return payment.assetId;
   // A failed read is ignored, because a wrong asset only makes nodes refuse the cancel.
+  if (payment.type !== "transfer") {
+    const asset = await readState(computeAssetKey(payment.assetId)).catch(() => undefined);
+    if (!asset || isIssuer(account, asset)) return payment.assetId;
+  }
   const heldAssetId = await findHeldAsset(readState, account, [payment.assetId]).catch(() => undefined);
   return heldAssetId ?? payment.assetId;
 }
 
-/** Returns an asset that account has held, if possible one of preferredAssetIds. */
+/** The encoding of an asset ends with the address of its issuer. */
+function isIssuer(account: string, encodedAsset: Uint8Array): boolean {
+  const address = parseAddress(account);
+  return equalBytes(encodedAsset.subarray(-address.length), address);
+}
+
+/** Returns an asset that account has held or issues, if possible one of preferredAssetIds. */
 async function findHeldAsset(
   readState: StateReader,
   account: string,
@@ -58,7 +66,9 @@ async function findHeldAsset(
 ): Promise<number | undefined> {
   for (const assetId of preferredAssetIds)
     if (await readState(computeBalanceKey(account, assetId))) return assetId;
-  for (let assetId = 0; await readState(computeAssetKey(assetId)); assetId++)
-    if (await readState(computeBalanceKey(account, assetId))) return assetId;
-  return undefined;
+  for (let assetId = 0; ; assetId++) {
+    const asset = await readState(computeAssetKey(assetId));
+    if (!asset) return undefined;
+    if (isIssuer(account, asset) || (await readState(computeBalanceKey(account, assetId)))) return assetId;
+  }
 }

@@ -24,6 +24,7 @@ import {
   PaidByRelease4TooError,
   PaymentConflictError,
   PaymentConsumedError,
+  type CancelResult,
   type PaymentResult,
 } from "./payments.js";
 import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
@@ -188,7 +189,7 @@ export class Client {
     paymentId: string,
     payment: Payment,
     signers: readonly Signer[],
-  ): Promise<PaymentResult> {
+  ): Promise<CancelResult> {
     return this.#pool.runWithDeadline(async () => {
       const result = await this.#cancelSelectedKey(paymentId, payment, signers);
       if (result.isPaid || (await this.#closeRelease4Key(paymentId, payment, signers)) !== "consumed")
@@ -201,14 +202,27 @@ export class Client {
     paymentId: string,
     payment: Payment,
     signers: readonly Signer[],
-  ): Promise<PaymentResult> {
+  ): Promise<CancelResult> {
     const keyed = await this.#selectKey(paymentId, payment, signers, true);
     const {
       account,
       payment: { idempotencyKey },
     } = keyed;
     const assetId = (await findCancelAsset(this.#readPaymentState, keyed)) ?? 0;
-    const receipt = await this.#submitWithKey({ type: "cancel", account, idempotencyKey, assetId }, signers);
+    let receipt: Receipt;
+    try {
+      receipt = await this.#submitWithKey({ type: "cancel", account, idempotencyKey, assetId }, signers);
+    } catch (error) {
+      // Release 4 may have paid a settlement with the key of another payer, for whom signers cannot act.
+      const refusalCode =
+        error instanceof InconclusiveRefusalError
+          ? error.refusalCode
+          : error instanceof RefusalError && error.code;
+      if (refusalCode !== "unknown_sender" || !(await this.#isConsumed(keyed).catch(() => false)))
+        throw error;
+      const paidReceipt = await this.#fetchPaidReceipt(keyed);
+      return { account, idempotencyKey, status: "paid", isPaid: true, paidReceipt };
+    }
     const result = await this.#resolvePayment(keyed, receipt, true);
     if (result.status === "open")
       throw new Error(`cancel of payment ID ${paymentId} of account ${account} failed: ${receipt.code}`);
@@ -416,6 +430,12 @@ export class Client {
     if (receipt.code === "succeeded")
       return { ...unpaid, status: "paid", isPaid: true, paidReceipt: receipt };
     if (receipt.code !== "key_consumed") return { ...unpaid, status: "open" };
+    return { ...unpaid, status: "paid", isPaid: true, paidReceipt: await this.#fetchPaidReceipt(keyed) };
+  }
+
+  /** Requires that the key of keyed is consumed. Throws PaymentConflictError or PaymentConsumedError. */
+  async #fetchPaidReceipt(keyed: KeyedPayment): Promise<Receipt> {
+    const { account, payment } = keyed;
     const consumer = await this.getKeyStatus(account, payment.idempotencyKey)
       .then(({ lastWriteHeight }) => fetchConsumer(this.#pool, keyed, lastWriteHeight))
       .catch((cause) => {
@@ -423,7 +443,7 @@ export class Client {
       });
     if (!hasSameContents(consumer.payment, payment))
       throw new PaymentConflictError(consumer.payment, consumer.receipt);
-    return { ...unpaid, status: "paid", isPaid: true, paidReceipt: consumer.receipt };
+    return consumer.receipt;
   }
 
   async #submitWithKey(operation: Operation, signers: readonly Signer[]): Promise<Receipt> {

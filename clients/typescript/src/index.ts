@@ -31,6 +31,7 @@ export {
   PaidByRelease4TooError,
   PaymentConflictError,
   PaymentConsumedError,
+  type CancelResult,
   type PaymentResult,
 } from "./payments.js";
 export { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";

@@ -28,6 +28,9 @@ export interface PaymentResult {
   paidReceipt?: Receipt;
 }
 
+/** receipt is absent if nodes refused the cancel of a key that a payment has consumed. */
+export type CancelResult = Omit<PaymentResult, "receipt"> & { receipt?: Receipt };
+
 /** The payment is not paid, because one with other contents has used its ID. */
 export class PaymentConflictError extends Error {
   override name = "PaymentConflictError";

@@ -447,6 +447,16 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     assert.equal(status, "canceled");
   });
 
+  await context.test("the owner's cancel reports a payment with another payer's key", async () => {
+    const legs = [payeeAddress, issuerAddress].map((from) => ({ ...transfer, from }));
+    const { account } = attachPaymentId("foreign", { type: "settlement", legs }, []).current;
+    const swap = { type: "settlement", legs: account === payeeAddress ? legs.toReversed() : legs } as const;
+    const paid = await settleOperation(attachPaymentId("foreign", swap, []).release4.payment, payee, issuer);
+    const owner = account === payeeAddress ? payee : issuer;
+    const { status, receipt, paidReceipt } = await client.cancelPayment("foreign", swap, [owner]);
+    assert.deepEqual([status, receipt, paidReceipt?.transactionId], ["paid", undefined, paid.transactionId]);
+  });
+
   await context.test("a simultaneous payment of release 4 is reported", async () => {
     const signDigest = async (digest: Uint8Array) => {
       await settleOperation(attachPaymentId("raced", transfer, [issuer]).release4.payment, issuer);

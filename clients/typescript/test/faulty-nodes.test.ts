@@ -451,10 +451,10 @@ test("a statement omits the reference that releases 3 and 4 reject", async (cont
 });
 
 test("the cancel of a mint reads no balance", async () => {
-  let readCount = 0;
+  const readKeys: Uint8Array[] = [];
   const { current } = attachPaymentId("issue", { ...transfer, type: "mint", assetId: 3 }, [payer]);
-  assert.equal(await findCancelAsset(async () => void readCount++, current), 3);
-  assert.equal(readCount, 0);
+  assert.equal(await findCancelAsset(async (key) => void readKeys.push(key), current), 3);
+  assert.deepEqual(readKeys, [computeAssetKey(3)]);
 });
 
 test("a missing key lookup leaves the outcome of a payment ID unknown", async (context) => {
