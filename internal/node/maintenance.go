@@ -94,6 +94,7 @@ func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
 
 func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {
 	var status nodeinfo.Status
+	requiresAdvancingNetwork := false
 	if mode := n.availability.Load().Mode; mode == nodeinfo.ModeCatchingUp {
 		status = n.GetStatus()
 	} else if mode == nodeinfo.ModeStarting && n.mayHaveLostBlocks() {
@@ -105,12 +106,13 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 			}
 		}
 	} else if transitions, _ := n.network.fetcher.GetHistory(); awaitsValidators(mode) && transitions.GetLatest().Header.Height > n.chain.Log().Height() {
-		// Validators that were removed together confirm each other's head. A certified transition refutes them.
-		// A remaining member keeps waiting for the blocks, because the fence after a snapshot could halt the network.
-		current := n.GetStatus()
-		if _, isMember := transitions.GetLatest().NextValidators.FindIndex(current.PublicKey); !isMember {
-			status = current
-			status.NetworkHeight = transitions.GetLatest().Header.Height
+		// Validators that missed a transition together confirm each other's head. Its certificate refutes them.
+		latest := transitions.GetLatest()
+		status = n.GetStatus()
+		status.NetworkHeight = latest.Header.Height
+		// A snapshot fences a remaining member, so the network must be committing without it.
+		if _, requiresAdvancingNetwork = latest.NextValidators.FindIndex(status.PublicKey); requiresAdvancingNetwork {
+			status.NetworkHeight = catchup.FindHeightOfOneThird(latest.NextValidators, status.Peers)
 		}
 	}
 	if status.NetworkHeight <= status.Header.Height {
@@ -124,6 +126,9 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	progressLog.Do(func() {
 		n.logger.Info("catching up", "height", status.Header.Height, "network_height", status.NetworkHeight, "progress", progress.String())
 	})
+	if requiresAdvancingNetwork && monitor.IsNetworkStalled() {
+		return
+	}
 	settings, stateSize := n.maintenance.options.Config.Sync, n.storage.state.GetStatistics().LiveSize
 	if reason := monitor.FindSnapshotReason(settings, status.Peers, stateSize); reason != "" {
 		n.loop.stop(fmt.Errorf("%w: %s", errSnapshotNeeded, reason))

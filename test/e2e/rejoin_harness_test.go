@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -37,18 +38,18 @@ func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...sce
 
 func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, events ...scenario.Event) *agedNetwork {
 	t.Helper()
-	return createNetworkWithRemovals(t, accounts, blockCount, blockFileSize, nil, events...)
+	return createNetworkWithFinalActions(t, accounts, blockCount, blockFileSize, nil, events...)
 }
 
-func createNetworkWithRemovals(
-	t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, removedIndexes []int, events ...scenario.Event,
+func createNetworkWithFinalActions(
+	t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, finalActions []protocol.Action, events ...scenario.Event,
 ) *agedNetwork {
 	t.Helper()
 	plan := newFastScenario(4, 1, events...)
 	plan.Binaries = map[int]string{1: "nerova-5"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
-		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1, RemovedIndexes: removedIndexes},
+		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1, FinalActions: finalActions},
 		blockFileSize)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })

@@ -1,11 +1,14 @@
 package catchup
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -66,6 +69,11 @@ func (m *Monitor) GetProgress() nodeinfo.Progress {
 	return progress
 }
 
+// IsNetworkStalled reports whether the network's height has not risen during the last rateWindow.
+func (m *Monitor) IsNetworkStalled() bool {
+	return m.samples[len(m.samples)-1].NetworkHeight <= m.samples[0].NetworkHeight
+}
+
 // FindSnapshotReason returns why the node should load a snapshot, or "".
 func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer, stateSize int64) string {
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
@@ -73,7 +81,7 @@ func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer
 		return ""
 	}
 	// A validator is fenced after skipping blocks, so it replays if the network may be waiting for it.
-	isNetworkStalled := last.NetworkHeight <= first.NetworkHeight
+	isNetworkStalled := m.IsNetworkStalled()
 	// One peer may claim the block and never send it, so the peers that hold it do not always prevent a snapshot.
 	holderCount, prunedCount := countHolders(peers, last.Height+1)
 	awaitsArchive := isNetworkStalled && holderCount > 0 && last.Time-m.progressAt < maxArchiveDelay
@@ -103,4 +111,17 @@ func countHolders(peers []nodeinfo.Peer, height uint64) (holderCount, prunedCoun
 		}
 	}
 	return holderCount, prunedCount
+}
+
+// FindHeightOfOneThird returns the highest height that connected peers with over a third of the power of validators claim, or 0.
+func FindHeightOfOneThird(validators *protocol.ValidatorSet, peers []nodeinfo.Peer) uint64 {
+	var power uint64
+	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b nodeinfo.Peer) int { return cmp.Compare(b.Height, a.Height) }) {
+		if index, isMember := validators.FindIndex(peer.PublicKey); isMember && peer.IsConnected {
+			if power += validators.At(index).Power; validators.ExceedsOneThird(power) {
+				return peer.Height
+			}
+		}
+	}
+	return 0
 }
