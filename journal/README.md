@@ -316,7 +316,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [rotation-to-unreachable-node](rotation-to-unreachable-node.md): A rotation to a node that reached only its seed halted the network.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
 - [runtime-mark-and-overrides](runtime-mark-and-overrides.md): The mark in memory misjudged overrides.
-- [sdk-cancel-never-resolves](sdk-cancel-never-resolves.md): Two cancels of the SDKs never resolve.
+- [sdk-cancel-never-resolves](sdk-cancel-never-resolves.md): Two cancels of the SDKs never resolved.
 - [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
@@ -342,6 +342,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [statement-search-cost](statement-search-cost.md): The search for a payment of release 4 slowed every payment, and missed mints.
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
 - [stop-waited-for-pruning](stop-waited-for-pruning.md): A stop waited until every due block file had moved.
+- [stopped-node-hid-denied-scope](stopped-node-hid-denied-scope.md): A stopped node hid that the token lacked a scope.
 - [stream-limit-bypassed-the-checkpoint](stream-limit-bypassed-the-checkpoint.md): A node's stream limit bypassed the client's checkpoint.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
@@ -365,6 +366,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-canceled-a-paid-id](typescript-canceled-a-paid-id.md): TypeScript made a paid ID read as canceled.
 - [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.
+- [typescript-kept-distant-confirming-node](typescript-kept-distant-confirming-node.md): TypeScript confirmed every read at a distant node.
 - [typescript-read-state-for-each-refusal](typescript-read-state-for-each-refusal.md): TypeScript lost the refusals of a large batch to its timeout.
 - [typescript-reconciliation-timeout](typescript-reconciliation-timeout.md): A long statement could not be reconciled in TypeScript.
 - [typescript-reference-at-release-4](typescript-reference-at-release-4.md): TypeScript could not search by reference at releases 3 and 4.
