@@ -6,8 +6,10 @@
 
 **Cause.** It took the operators from the set before the damaged file.
 
-**Fix.** It uses the last stored set, as it does for its peers.
+**Fix.** While its stored transitions are damaged, it requires the archives of two operators, whatever the set.
 
-**Cost.** None.
+**What failed.** The first fix only used the last stored set. A model that tested the operator's tools damaged the last transition after its block was pruned, and the node deleted blocks again.
 
-**Test.** `TestDamagedTransitionDoesNotLowerTheRequiredArchiveCount` fails without the fix.
+**Cost.** In a network of one operator, a full node with a damaged transition waits for a larger volume.
+
+**Test.** `TestDamagedTransitionDoesNotLowerTheRequiredArchiveCount` and `TestDamagedTransitionOfAPrunedBlockDoesNotLowerTheRequiredArchiveCount` fail without the fix.

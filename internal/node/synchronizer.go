@@ -85,7 +85,7 @@ func (s *Synchronizer) open() error {
 	}
 	log := s.storage.log
 	s.stateHeight, s.network = readStateHeight(home, s.request), newNetwork(s.options, s.document, newEventLoop())
-	local, _ := snapshot.LoadTransitions(snapshot.NewGenesisChain(s.genesis), log) // Peers supply those after a damaged one.
+	local, transitionsErr := snapshot.LoadTransitions(snapshot.NewGenesisChain(s.genesis), log) // Peers supply those after a damaged one.
 	lastStored := log.FindLastTransition()
 	s.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
 		History: local, Settings: s.options.Config.Sync, Sender: s.network, Logger: s.options.Logger,
@@ -96,7 +96,7 @@ func (s *Synchronizer) open() error {
 	})
 	s.network.snapshots.UnarchivedDirectory = config.UnarchivedDirectory(home)
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
-		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network,
+		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network, MayLackOperators: transitionsErr != nil,
 		GetValidators: func() *protocol.ValidatorSet { return s.getAdmittedSystem(lastStored).NextValidators },
 		Prune: func(belowHeight uint64, directory string) error {
 			return log.Prune(min(belowHeight, s.stateHeight), directory)

@@ -68,3 +68,28 @@ func TestDamagedTransitionDoesNotLowerTheRequiredArchiveCount(t *testing.T) {
 	require.NoError(t, s.Close())
 	require.Equal(t, 2, actualCount)
 }
+
+func TestDamagedTransitionOfAPrunedBlockDoesNotLowerTheRequiredArchiveCount(t *testing.T) {
+	home, settings := createHomeWithTransitions(t), config.Default()
+	settings.Peer.ListenAddress = "127.0.0.1:0"
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{})
+	require.NoError(t, err)
+	last, err := log.ReadHeader(2)
+	require.NoError(t, err)
+	last.Header.ValidatorsHash = last.Header.NextValidatorsHash
+	log.RequestSeal()
+	for height := uint64(3); height <= 4; height++ {
+		const intervalMs = 3_600_000 // It exceeds the replay-protection window.
+		last.Header.Height, last.Header.TimeMs, last.Certificate.Height = height, last.Header.TimeMs+intervalMs, height
+		require.NoError(t, log.Append(&blocklog.Record{CertifiedHeader: last}))
+	}
+	require.NoError(t, log.Prune(3, ""))
+	require.EqualValues(t, 3, log.EarliestHeight())
+	require.NoError(t, errors.Join(log.Close(), os.Truncate(filepath.Join(config.BlocksDirectory(home), fmt.Sprintf("%020d.transition", 2)), 100)))
+
+	s, err := OpenSynchronizer(Options{Home: home, Config: settings, Registry: release.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, nil)
+	require.NoError(t, err)
+	actualCount := s.network.retainer.GetStorage().RequiredOperatorCount
+	require.NoError(t, s.Close())
+	require.Equal(t, 2, actualCount)
+}

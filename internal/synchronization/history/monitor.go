@@ -77,6 +77,9 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}
+	if m.MayLackOperators {
+		o.RequiredOperatorCount = requiredOperatorCount
+	}
 	o.admissionQuota.Store(blocks.computeAdmissionQuota(view.validators.Len()))
 	o.hasEmergencySpace = !slices.ContainsFunc(spaces, func(s space) bool { return !s.hasEmergencySpace() })
 	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)

@@ -41,6 +41,8 @@ type Config struct {
 	// ListVolumes returns the volume of the block log, and then the others to which the node writes.
 	ListVolumes   func() ([]vfs.Volume, error)
 	GetValidators func() *protocol.ValidatorSet
+	// MayLackOperators means that GetValidators may return an outdated set, so one operator's archive never suffices.
+	MayLackOperators bool
 	// Prune removes those blocks below a height that neither recovery nor a peer's snapshot needs.
 	// It moves their files to directory, or deletes them if that is empty.
 	Prune func(belowHeight uint64, directory string) error
