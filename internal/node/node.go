@@ -97,7 +97,7 @@ func Open(options Options) (*Node, error) {
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
-		IsArchive: options.Config.IsArchive(), ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log),
+		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log),
 	}, environment{n.loop, n.network}, observer{n})
 	if err == nil {
 		err = n.openMaintenance(key.PublicKey())

@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
 func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
@@ -39,4 +40,23 @@ func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
 	n.runCommand(holder, "restore", backup)
 	n.applyAction(scenario.Start, holder)
 	n.waitForHeight(height+3, 1, 2, 3)
+}
+
+func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	copyFirstBlockFile(t, network, &member{home: network.getHome(returning)})
+	returningHeight := openBlockLog(t, network.getHome(returning)).Height()
+	for _, index := range []int{1, 2} {
+		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
+	}
+	network.applyAction(scenario.Kill, 3)
+	require.NoError(t, network.Start())
+	var err error
+	network.client, err = network.NewClient()
+	require.NoError(t, err)
+	network.waitForStorage(func(storage *nerovav1.Storage) bool { return storage.GetEarliestHeight() > returningHeight+1 }, 1, 2)
+
+	network.applyAction(scenario.Start, returning)
+	network.waitForHeight(generatedBlockCount+3, returning)
 }

@@ -52,9 +52,6 @@ func NewFetcher(target *chain.Chain, isBusy func() bool, logger *slog.Logger) *F
 	return &Fetcher{downloader: NewDownloader(isBusy), canExtendRange: target.CanExtendRange, logger: logger, checked: map[uint64]*Fetched{}}
 }
 
-// AskPrunedPeers is for an archive, whose peers may keep the blocks that it lacks outside their logs.
-func (f *Fetcher) AskPrunedPeers() { f.downloader.asksPrunedPeers = true }
-
 // HandleStatus records the heights that a peer claims to hold.
 func (f *Fetcher) HandleStatus(peer protocol.PublicKey, status wire.Status, roundTrip time.Duration) {
 	f.downloader.SetPeerRange(peer, status.EarliestHeight, status.Height, roundTrip)
