@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,10 +17,11 @@ import (
 
 // The search of a statement reads backward, in growing ranges of heights. A page has the
 // oldest entries of its range, so the rest of a full range is halved, and read newer half first.
+// A page counts toward maxSearchEntryCount once all later heights are read. Each halving takes two pages.
 const (
 	searchPageSize           = 50
 	maxSearchEntryCount      = 800
-	maxSearchPageCount       = 32
+	maxSearchPageCount       = 96
 	initialSearchHeightCount = 256
 	searchGrowthFactor       = 16
 )
@@ -26,10 +29,15 @@ const (
 // maxSearchedAccountCount bounds the statements that a client keeps.
 const maxSearchedAccountCount = 64
 
+// searchRetryInterval limits how often a search waits for a silent endpoint, or asks for heights that no index had.
+const searchRetryInterval = 30 * time.Second
+
 // searchCache lets all payments of an account share one reading of its statement.
 type searchCache struct {
 	mutex      sync.Mutex
 	statements map[protocol.Address]*searchedStatement
+	// excludedUntil has the time before which searchSkippedEndpoints omits an endpoint.
+	excludedUntil map[*endpoint]time.Time
 }
 
 type searchedStatement struct {
@@ -37,17 +45,39 @@ type searchedStatement struct {
 	semaphore chan struct{}
 	// readHeight ends the last successful read, and attemptedHeight the last of any outcome.
 	readHeight, attemptedHeight uint64
-	// payments succeeded with a key of index 0. Those of later reads come first.
+	// No index had the heights through missingHeight, which are requested again from retryAt on.
+	missingHeight uint64
+	retryAt       time.Time
+	// payments succeeded with a key of index 0. Those of later heights come first.
 	payments []payment.Payment
 }
 
-// addPayments omits duplicates, because the heights of a failed read are read again.
 func (s *searchedStatement) addPayments(newer []payment.Payment) {
-	older := slices.DeleteFunc(slices.Clone(s.payments), func(stored payment.Payment) bool {
+	s.payments = mergePayments(newer, s.payments)
+}
+
+// mergePayments omits duplicates, because the heights of a failed read are read again.
+func mergePayments(newer, older []payment.Payment) []payment.Payment {
+	older = slices.DeleteFunc(slices.Clone(older), func(stored payment.Payment) bool {
 		return slices.ContainsFunc(newer, func(p payment.Payment) bool { return p.Key == stored.Key && p.Account == stored.Account })
 	})
 	merged := slices.Concat(newer, older)
-	s.payments = merged[:min(len(merged), maxSearchEntryCount+searchPageSize)]
+	return merged[:min(len(merged), maxSearchEntryCount+searchPageSize)]
+}
+
+func (s *searchCache) excludeEndpoint(e *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.excludedUntil == nil {
+		s.excludedUntil = map[*endpoint]time.Time{}
+	}
+	s.excludedUntil[e] = time.Now().Add(searchRetryInterval)
+}
+
+func (s *searchCache) isExcluded(e *endpoint) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.excludedUntil[e])
 }
 
 func (s *searchCache) getStatement(address protocol.Address) *searchedStatement {
@@ -88,14 +118,21 @@ func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.
 // Otherwise a counterparty has used the same ID for an unrelated payment.
 func (p Payment) mayCorrect(earlier payment.Payment, owner protocol.Address) bool {
 	current, isSettlement := p.Operation.(settlement.Settlement)
-	return earlier.Account == owner || isSettlement && earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
+	return hasIDOwner(earlier, owner) || isSettlement && earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
 		return old.Debits(owner) || slices.ContainsFunc(current.Legs, func(leg settlement.Leg) bool { return old.Debits(leg.From) && old.Credits(leg.To) })
 	})
 }
 
+// hasIDOwner reports whether the ID of earlier belongs to account under release 4, or under
+// release 5, which gives that of a settlement to its lowest debited address.
+func hasIDOwner(earlier payment.Payment, account protocol.Address) bool {
+	return earlier.Account == account || earlier.Kind == "settlement" &&
+		slices.MinFunc(earlier.Legs, func(a, b payment.Leg) int { return bytes.Compare(a.From[:], b.From[:]) }).Debits(account)
+}
+
 // FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under
-// ids, with any contents. A missing ID proves nothing: the search needs a statement index, and covers at
-// most 800 entries. For over 1,000 ids it covers fewer, because each pair takes up to three hashes.
+// ids, with any contents. A missing ID proves nothing: the search needs a statement index, and covers about
+// 800 recent entries. For over 1,000 ids it covers fewer, because each pair takes up to three hashes.
 func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Address, ids []string) map[string]payment.Payment {
 	const maxPairCount = 1000 * (maxSearchEntryCount + searchPageSize)
 	if len(ids) == 0 {
@@ -103,7 +140,7 @@ func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Addr
 	}
 	found, pairCount := map[string]payment.Payment{}, 0
 	for _, earlier := range c.listRecentPayments(ctx, account) {
-		if earlier.Account != account {
+		if !hasIDOwner(earlier, account) {
 			continue
 		}
 		for _, id := range ids {
@@ -131,62 +168,166 @@ func (c *Client) listRecentPayments(ctx context.Context, address protocol.Addres
 	if statement.attemptedHeight >= minHeight {
 		return statement.payments
 	}
-	heights := BlockRange{From: statement.readHeight + 1, To: c.GetVerifiedHeight()}
-	err := c.searchEndpoints(ctx, address, heights, func(entries []StatementEntry) {
-		var payments []payment.Payment
-		for _, entry := range entries {
-			if entry.Payment.Key.Index == 0 {
-				payments = append(payments, entry.Payment)
+	toHeight := c.GetVerifiedHeight()
+	readHeights := func(heights BlockRange) (isRead bool) {
+		missingHeight, err := c.searchEndpoints(ctx, address, heights, func(entries []StatementEntry, searched BlockRange) {
+			var payments []payment.Payment
+			for _, entry := range entries {
+				if entry.Payment.Key.Index == 0 {
+					payments = append(payments, entry.Payment)
+				}
 			}
+			if searched.To == toHeight {
+				statement.addPayments(payments)
+			} else {
+				statement.payments = mergePayments(statement.payments, payments)
+			}
+		})
+		if ctx.Err() != nil {
+			return false
+		} else if heights.To != toHeight || err == nil && missingHeight > 0 {
+			statement.missingHeight, statement.retryAt = missingHeight, time.Now().Add(searchRetryInterval)
 		}
-		statement.addPayments(payments)
-	})
-	if err == nil {
-		statement.readHeight = heights.To
+		return err == nil
+	}
+	if readHeights(BlockRange{From: statement.readHeight + 1, To: toHeight}) {
+		statement.readHeight = toHeight
+	}
+	if statement.missingHeight > 0 && !time.Now().Before(statement.retryAt) {
+		readHeights(BlockRange{From: 1, To: statement.missingHeight})
 	}
 	if ctx.Err() == nil {
-		statement.attemptedHeight = heights.To
+		statement.attemptedHeight = toHeight
 	}
 	return statement.payments
 }
 
-// searchEndpoints passes each result of searchStatement to visit, also a partial one, until an endpoint completes the search.
-func (c *Client) searchEndpoints(ctx context.Context, address protocol.Address, heights BlockRange, visit func([]StatementEntry)) error {
-	endpoints, err := c.listSearchEndpoints(), errors.New("no endpoint is healthy")
+// searchEndpoints passes each result of searchStatement to visit, also a partial one, until the search is complete. Each
+// endpoint gets the heights below the indexes that were searched. missingHeight is the highest of heights that
+// is left, or 0. err is nil if any index was searched.
+func (c *Client) searchEndpoints(
+	ctx context.Context, address protocol.Address, heights BlockRange, visit func(entries []StatementEntry, searched BlockRange),
+) (missingHeight uint64, err error) {
+	toHeight := heights.To
+	search := func(ctx context.Context, e *endpoint) error {
+		entries, remainingHeight, err := c.searchStatement(ctx, e, address, heights)
+		if visit(entries, heights); err == nil {
+			heights.To = remainingHeight
+		}
+		return err
+	}
+	endpoints, skipped := c.listSearchEndpoints()
+	err = errors.New("no endpoint is healthy")
 	for index, e := range endpoints {
-		err = c.dispatcher.callUnlessSilent(ctx, e, slices.Concat(endpoints[:index], endpoints[index+1:]), func(ctx context.Context, e *endpoint) error {
-			entries, err := c.searchStatement(ctx, e, address, heights)
-			visit(entries)
-			return err
-		})
-		if err == nil {
-			break
-		} else if errors.Is(err, errSilent) {
+		switch err = c.dispatcher.callUnlessSilent(ctx, e, slices.Concat(endpoints[:index], endpoints[index+1:]), search); {
+		case heights.To == 0:
+			return 0, nil
+		case errors.Is(err, errSilent):
 			c.dispatcher.reportFailure(e, err)
+			skipped = append(skipped, e)
+		case GetRefusalCode(err) == protocol.RefusalNotIndexed:
+			c.searches.excludeEndpoint(e)
 		}
 	}
-	return err
+	c.searchSkippedEndpoints(ctx, skipped, address, heights.To, func(e *endpoint) (isComplete bool, _ error) {
+		err := search(ctx, e)
+		return heights.To == 0, err
+	})
+	if heights.To < toHeight {
+		err = nil
+	}
+	return heights.To, err
 }
 
-// listSearchEndpoints omits unhealthy endpoints, which would delay every payment.
-func (c *Client) listSearchEndpoints() []*endpoint {
+// searchSkippedEndpoints applies search to each of endpoints that has the statement at height, because an unhealthy
+// or silent endpoint may have recovered or be distant. All share one timeout for their first response. A slow
+// failure excludes its endpoint, which would otherwise delay every payment.
+func (c *Client) searchSkippedEndpoints(
+	ctx context.Context, endpoints []*endpoint, address protocol.Address, height uint64, search func(*endpoint) (isComplete bool, _ error),
+) {
+	recordFailure := func(e *endpoint, err error, startedAt time.Time) {
+		if err != nil && ctx.Err() == nil && (time.Since(startedAt) >= c.config.computeSilenceTimeout() || GetRefusalCode(err) == protocol.RefusalNotIndexed) {
+			c.searches.excludeEndpoint(e)
+		}
+	}
+	endpoints = slices.DeleteFunc(endpoints, c.searches.isExcluded)
+	probeContext, cancel := context.WithTimeout(ctx, c.config.HedgeDelay-c.config.computeSilenceTimeout())
+	defer cancel()
+	// Each probe sends its endpoint, or nil after a failure.
+	indexed := make(chan *endpoint, len(endpoints))
+	for _, e := range endpoints {
+		go func() {
+			startedAt := time.Now()
+			_, err := e.service.GetStatement(probeContext, &nerovav1.GetStatementRequest{
+				Address: address.String(), FromHeight: height, ToHeight: height, MinHeight: height, PageSize: 1,
+			})
+			if err == nil {
+				indexed <- e
+				return
+			} else if !errors.Is(probeContext.Err(), context.Canceled) {
+				recordFailure(e, err, startedAt)
+			}
+			indexed <- nil
+		}()
+	}
+	for range endpoints {
+		if e := <-indexed; e != nil {
+			startedAt := time.Now()
+			isComplete, err := search(e)
+			if recordFailure(e, err, startedAt); isComplete {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) listSearchEndpoints() (healthy, unhealthy []*endpoint) {
 	options, _ := c.config.resolveOptions(nil) // The defaults are valid.
 	candidates := c.dispatcher.orderCandidates(options)
 	c.dispatcher.mutex.Lock()
 	defer c.dispatcher.unlock()
-	return slices.DeleteFunc(candidates, func(e *endpoint) bool { return !c.dispatcher.checkEndpoint(e, time.Now()) })
+	for _, e := range candidates {
+		if c.dispatcher.checkEndpoint(e, time.Now()) {
+			healthy = append(healthy, e)
+		} else {
+			unhealthy = append(unhealthy, e)
+		}
+	}
+	return healthy, unhealthy
 }
 
-// searchStatement returns the successful payments that have a key. With an error, it returns those of the earlier pages.
-func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange) (entries []StatementEntry, _ error) {
-	// The last element of unread is the newest range.
-	var unread []StatementQuery
+type searchRange struct {
+	StatementQuery
+	// precedingCount entries directly before the range are read, but not counted yet.
+	precedingCount int
+}
+
+// listSearchRanges returns the initial ranges of a search, with the newest last.
+func listSearchRanges(account protocol.Address, heights BlockRange) (ranges []searchRange) {
 	for toHeight, heightCount := heights.To, uint64(initialSearchHeightCount); toHeight >= heights.From; heightCount *= searchGrowthFactor {
 		fromHeight := toHeight - min(heightCount, toHeight-heights.From+1) + 1
-		unread, toHeight = slices.Insert(unread, 0, StatementQuery{Address: account, From: Position{Height: fromHeight}, ToHeight: toHeight}), fromHeight-1
+		query := StatementQuery{Address: account, From: Position{Height: fromHeight}, ToHeight: toHeight}
+		ranges, toHeight = slices.Insert(ranges, 0, searchRange{StatementQuery: query}), fromHeight-1
 	}
+	return ranges
+}
+
+func compareNewestFirst(a, b StatementEntry) int {
+	return cmp.Or(cmp.Compare(b.Receipt.Block.Header.Height, a.Receipt.Block.Header.Height), cmp.Compare(b.Receipt.Index, a.Receipt.Index))
+}
+
+// searchStatement returns the successful payments that have a key, newest first. With an error, it returns those of the earlier pages.
+// missingHeight is 0 unless the search has reached the start of an index that lacks the heights through it.
+func (c *Client) searchStatement(
+	ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange,
+) (entries []StatementEntry, missingHeight uint64, _ error) {
+	defer func() { slices.SortFunc(entries, compareNewestFirst) }()
+	unread := listSearchRanges(account, heights)
 	var earliest Position
-	for pageCount, entryCount := 0, 0; len(unread) > 0 && pageCount < maxSearchPageCount && entryCount < maxSearchEntryCount; pageCount++ {
+	for pageCount, entryCount := 0, 0; len(unread) > 0; pageCount++ {
+		if pageCount == maxSearchPageCount || entryCount >= maxSearchEntryCount {
+			return entries, 0, nil
+		}
 		query := unread[len(unread)-1]
 		if unread = unread[:len(unread)-1]; query.ToHeight < earliest.Height {
 			break
@@ -198,24 +339,33 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			ToHeight: query.ToHeight, MinHeight: query.ToHeight, PageSize: searchPageSize,
 		})
 		if err != nil {
-			return entries, err
+			return entries, 0, err
 		}
-		page, err := c.verifyStatement(ctx, e, query, response)
+		page, err := c.verifyStatement(ctx, e, query.StatementQuery, response)
 		if err != nil {
-			return entries, err
+			return entries, 0, err
 		}
 		for _, entry := range page.Entries {
 			if len(entry.MovedLegs) > 0 && !entry.Payment.Key.IsZero() {
 				entries = append(entries, entry)
 			}
 		}
-		if earliest.Height, entryCount = page.EarliestHeight, entryCount+len(page.Entries); !page.HasMore || page.Next.Height > query.ToHeight {
+		if earliest.Height = page.EarliestHeight; !page.HasMore || page.Next.Height > query.ToHeight {
+			entryCount += query.precedingCount + len(page.Entries)
 			continue
+		} else if query.From.Height == query.ToHeight {
+			entryCount += len(page.Entries)
+		} else {
+			query.precedingCount += len(page.Entries)
 		}
 		middleHeight := page.Next.Height + (query.ToHeight-page.Next.Height)/2
-		if unread = append(unread, StatementQuery{Address: account, From: page.Next, ToHeight: middleHeight}); middleHeight < query.ToHeight {
-			unread = append(unread, StatementQuery{Address: account, From: Position{Height: middleHeight + 1}, ToHeight: query.ToHeight})
+		unread = append(unread, searchRange{StatementQuery{Address: account, From: page.Next, ToHeight: middleHeight}, query.precedingCount})
+		if middleHeight < query.ToHeight {
+			unread = append(unread, searchRange{StatementQuery{Address: account, From: Position{Height: middleHeight + 1}, ToHeight: query.ToHeight}, 0})
 		}
 	}
-	return entries, nil
+	if earliest.Height > heights.From {
+		missingHeight = min(earliest.Height-1, heights.To)
+	}
+	return entries, missingHeight, nil
 }

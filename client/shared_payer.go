@@ -9,7 +9,7 @@ import (
 
 // FindSharedPayer returns an account other than ownAccount that has recently paid a recipient with one of its keys in
 // keysByRecipient, if the key of ownAccount signed that payment or is a signer of that account. A false isFound proves
-// nothing: the search needs a statement index and a token for the recipient, and covers at most 800 entries of each.
+// nothing: the search needs a statement index and a token for the recipient, and covers about 800 recent entries of each.
 func (c *Client) FindSharedPayer(
 	ctx context.Context, ownAccount protocol.Address, keysByRecipient map[protocol.Address][]protocol.IdempotencyKey,
 ) (payer protocol.Address, isFound bool) {
@@ -20,7 +20,7 @@ func (c *Client) FindSharedPayer(
 			continue
 		}
 		entriesByKey := map[protocol.IdempotencyKey][]StatementEntry{}
-		err := c.searchEndpoints(ctx, recipient, BlockRange{From: 1, To: c.GetVerifiedHeight()}, func(entries []StatementEntry) {
+		_, err := c.searchEndpoints(ctx, recipient, BlockRange{From: 1, To: c.GetVerifiedHeight()}, func(entries []StatementEntry, _ BlockRange) {
 			for _, entry := range entries {
 				entriesByKey[entry.Payment.Key] = append(entriesByKey[entry.Payment.Key], entry)
 			}

@@ -14,7 +14,7 @@ The first version recorded only at `--from`. A model that tested it paid twice w
 
 Another machine has no record. Without `--from`, `transfer`, `transaction create transfer` and `approval create` therefore search the recipient's recent statement for the ID, under the keys of both releases, or for the plain key. They require `--from` if another account paid it, and the key signed that payment or is a signer of that account. A match of the ID alone would stop every tenant who pays `rent-2027-01` to one landlord. Testing the key against every payer in the statement would also catch pending payments, but takes up to 800 proven reads for each command.
 
-**Cost.** A script that uses one key for both accounts must add `--from`. A keyed transfer without `--from` reads up to 32 pages of one more statement, and a file those of up to eight recipients. Without an index, that is one refused request for each node.
+**Cost.** A script that uses one key for both accounts must add `--from`. A keyed transfer without `--from` reads up to 96 pages of one more statement, and a file those of up to eight recipients. Without an index, that is one refused request for each node.
 
 **Test.** `TestSignerOfAnotherAccountMustNameThePayer`, `TestOfflineSignerOfAnotherAccountMustNameThePayer` and `TestRecipientStatementMakesACosignerNameThePayer`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A client keeps the recent payments of up to 64 accounts, and reads only newer heights, once for all waiting calls. It leaves a silent node as other reads do. For a mint it reads the recipient's statement.
 
-**Cost.** If the silent node is the only one with an index, the search is skipped sooner. A mint with a corrected recipient is not found.
+**Cost.** If the silent node was the only one with an index, the search was skipped, until a [later fix](search-skipped-the-only-index.md). A mint with a corrected recipient is not found.
 
 **Test.** `TestReleases4And5PayOnce/corrected_mint`, and `TestPaymentsShareOneReadOfAStatement`.

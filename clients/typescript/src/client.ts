@@ -351,7 +351,7 @@ export class Client {
     if (oldStatus === "consumed") return release4;
     for (const earlier of await this.#release4Search.findPayments(paymentId, current).catch(throwLookupError))
       if ((await this.#isConsumed(earlier)) && !(await this.#isConsumed(current)))
-        return adoptKey(payment, earlier);
+        return adoptKey(payment, current.account, earlier);
     return isCurrent ? current : release4;
   }
 

@@ -70,13 +70,11 @@ export function deriveRelease4Key(paymentId: string, encodedContents: Uint8Array
   return hashToKey(RELEASE_4_ID_DOMAIN, encodeBytes(encodeText("paymentId", paymentId)), encodedContents);
 }
 
-/** Returns payment with the idempotency key of earlier. Throws unless its account is a payer of payment. */
-export function adoptKey(payment: Payment, earlier: KeyedPayment): KeyedPayment {
+/** Returns payment with the idempotency key of earlier. Throws unless its account is owner or a payer of payment. */
+export function adoptKey(payment: Payment, owner: string, earlier: KeyedPayment): KeyedPayment {
   const { account } = earlier;
-  if (
-    payment.type === "settlement" &&
-    !payment.legs.some(({ from }) => equalBytes(parseAddress(from), parseAddress(account)))
-  )
+  const payers = payment.type === "settlement" ? payment.legs.map(({ from }) => from) : [owner];
+  if (!payers.some((payer) => equalBytes(parseAddress(payer), parseAddress(account))))
     throw new Error(
       "nothing was submitted, because release 4 has paid this ID with other payers and " +
         `idempotency key ${earlier.payment.idempotencyKey} of account ${account}`,
@@ -113,7 +111,7 @@ function attachKey(payment: Payment, idempotencyKey: string, [signer]: readonly 
 }
 
 /** Puts the first leg of the lowest debited address in front, so that the key's account does not depend on the order. */
-function orderLegs(payment: Payment): Payment {
+export function orderLegs(payment: Payment): Payment {
   if (payment.type !== "settlement") return payment;
   const first = payment.legs.toSorted((a, b) =>
     Buffer.compare(parseAddress(a.from), parseAddress(b.from)),
