@@ -194,6 +194,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
 - [denied-submission-said-no-answer](denied-submission-said-no-answer.md): A denied submission said that no node answered.
 - [earlier-build-left-release-4-key](earlier-build-left-release-4-key.md): Release 4 paid an ID although this build had reported it closed.
+- [earlier-runtime-directory-hid-the-mark](earlier-runtime-directory-hid-the-mark.md): A return to an earlier runtime directory hid a mark.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
 - [emptied-account-cancels-throttled](emptied-account-cancels-throttled.md): A payment file that emptied its account ran at 100 rows a second.
 - [empty-node-replayed-pruned-blocks](empty-node-replayed-pruned-blocks.md): An empty node replayed pruned blocks instead of loading a snapshot.
@@ -318,6 +319,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
 - [runtime-mark-and-overrides](runtime-mark-and-overrides.md): The mark in memory misjudged overrides.
 - [sdk-cancel-never-resolves](sdk-cancel-never-resolves.md): Two cancels of the SDKs never resolved.
+- [search-missed-the-newest-entry](search-missed-the-newest-entry.md): The search for a payment of release 4 missed an account's newest entry.
+- [search-skipped-the-only-index](search-skipped-the-only-index.md): The search for a payment of release 4 skipped the only indexed node.
 - [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
@@ -325,6 +328,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [settlement-cancel-left-release-4-key](settlement-cancel-left-release-4-key.md): A settlement's cancel left release 4's key open.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
 - [shared-range-conflict](shared-range-conflict.md): A reused key's conflict was missed in a shared range.
+- [short-index-ended-the-search](short-index-ended-the-search.md): A short statement index ended the search for a payment of release 4.
 - [signer-omits-account](signer-omits-account.md): A co-signer who omitted --from paid an ID again.
 - [silenced-disk-alert](silenced-disk-alert.md): The alert for a filling disk could not fire.
 - [silent-peer-hid-the-network-height](silent-peer-hid-the-network-height.md): A follower that waited for a snapshot kept its seed from loading one.
@@ -359,6 +363,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [token-variable-overrode-home](token-variable-overrode-home.md): `NEROVA_TOKEN_FILE` overrode the token of `--home`.
 - [total-row-with-address](total-row-with-address.md): A total row with an address was read as a payment.
 - [trailing-follower-never-current](trailing-follower-never-current.md): A follower was never current if its round trip spanned two blocks.
+- [transfer-ignored-a-settlement-of-release-4](transfer-ignored-a-settlement-of-release-4.md): A transfer ignored a settlement of release 4 whose first leg had another payer.
 - [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-batch-after-a-pause](typescript-batch-after-a-pause.md): One pause left a TypeScript batch without outcomes.

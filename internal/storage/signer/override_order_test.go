@@ -167,3 +167,20 @@ func TestCommandFindsTheHighestOfSeveralVolatileMarks(t *testing.T) {
 	require.NoError(t, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents))
 	require.EqualValues(t, 8, openSigner(t, image).GetForgottenCommitHeight())
 }
+
+func TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.MkdirAll(newDirectory)))
+	fileCopy := fs.Clone()
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), signer.Close()))
+	for _, path := range []string{signer.volatileMark.file.path, signer.volatileMark.file.path + originSuffix} {
+		contents, err := vfs.ReadFile(fs, path)
+		require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(fileCopy, path, contents)))
+	}
+
+	require.NoError(t, openWithVolatileMark(t, fileCopy).Close())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+}

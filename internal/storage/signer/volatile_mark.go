@@ -85,11 +85,12 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 // name no runtime directory, or an earlier one. The highest mark that is ahead of record replaces m.
 func (m *volatileMark) detectRollback(record loadedRecord) error {
 	rollbackErr, highest := m.checkRecord(record), m
+	hasVotedWithOwnMark := rollbackErr == nil && !record.IsStale && m.file.step.Height > 0
 	for _, root := range m.searchRoots {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
 			_ = other.file.load(record.publicKey)
-			if other.loadOrigin(); m.file.step.Height > 0 && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
+			if other.loadOrigin(); hasVotedWithOwnMark && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
 				continue // The node has voted with m since, and lowers no other mark.
 			}
 			if err := other.checkRecord(record); err != nil && (rollbackErr == nil || highest.file.step.CompareStep(other.file.step) < 0) {

@@ -1,0 +1,13 @@
+# A return to an earlier runtime directory hid a mark
+
+**Found by** a model that tested the core.
+
+**Symptom.** Three validators voted with a new `RUNTIME_DIRECTORY`, put back a copy of their homes, and started with the earlier one. Their overrides passed although the other marks proved twelve more blocks, and a confirmed payment was lost.
+
+**Cause.** A command ignores the mark of a retired directory. The fenced start renewed the origin of the earlier directory, so the later one looked retired.
+
+**Fix.** A command ignores no mark if the record is stale, or behind the node's own mark.
+
+**Cost.** After blocks were abandoned, a retired directory can make the override of a stale record need `--abandon-blocks-after` until a reboot.
+
+**Test.** `TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark` fails without the fix. The original script on four processes passes.
