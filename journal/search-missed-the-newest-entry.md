@@ -10,6 +10,6 @@
 
 **Cost.** The first search of an account with over 800 entries reads up to three times as many pages.
 
-**Test.** `TestSearchFindsTheNewestEntryAfterALargeOldFile` and "a search finds the newest entry after a large old file" fail without the fix.
+**Test.** `TestSearchFindsTheNewestEntryAfterALargeOldFile` and "a search finds the newest entry after a large old file" fail without the fix. The original script passes: it found the ID through height 90,000, and had lost it by 40,000 before.
 
 **What remains.** From reading the code: a block is read from its start, so if the limit falls within a block, the search covers its oldest entries.
