@@ -276,3 +276,22 @@ func TestSearchFindsTheNewestEntryAfterALargeOldFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, slices.IndexFunc(entries, func(entry StatementEntry) bool { return entry.Payment.Key.Index == 0 }))
 }
+
+func TestBurstEvictsNoPaymentOfRelease4(t *testing.T) {
+	t.Parallel()
+	ledger := newCluster(t, 1).newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	rent := Payment{ID: "rent", From: protocol.Address{1}, Operation: protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}}
+	_, paid, err := rent.attachKey(rent.Operation, payment.DeriveRelease4Key(rent.ID, rent.Operation, ""))
+	require.NoError(t, err)
+	statement := ledger.searches.getStatement(rent.From)
+	statement.addPayments([]payment.Payment{paid})
+	_, isFound := ledger.FindRelease4Payment(t.Context(), rent)
+	require.True(t, isFound)
+	burst := slices.Repeat([]payment.Payment{paid}, 3000)
+	for index := range burst {
+		burst[index].Key.Series = [16]byte{byte(index), byte(index >> 8), 1}
+	}
+	statement.addPayments(burst)
+	_, isFound = ledger.FindRelease4Payment(t.Context(), rent)
+	knownissue.ExpectFailure(t, "the payment is evicted", func(t require.TestingT) { require.True(t, isFound, "the payment is evicted") })
+}

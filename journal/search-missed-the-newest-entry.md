@@ -13,3 +13,5 @@
 **Test.** `TestSearchFindsTheNewestEntryAfterALargeOldFile` and "a search finds the newest entry after a large old file" fail without the fix. The original script passes: it found the ID through height 90,000, and had lost it by 40,000 before.
 
 **What remains.** From reading the code: a block is read from its start, so if the limit falls within a block, the search covers its oldest entries.
+
+A burst of newer payments also evicts those of release 4 from a client's cache. No fix was tried: a key does not show which release derived it, so the cache would have to keep every payment, and a new client would still read only the recent entries. `TestBurstEvictsNoPaymentOfRelease4` is expected to fail.
