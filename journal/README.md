@@ -260,6 +260,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
 - [offline-cancel-of-release-4-file](offline-cancel-of-release-4-file.md): An offline cancel succeeded for a paid ID.
 - [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
+- [old-backup-did-not-resume-damaged-validators](old-backup-did-not-resume-damaged-validators.md): An old backup does not resume validators whose states are all damaged.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
 - [one-report-paused-all](one-report-paused-all.md): One validator's outdated report paused every node.
 - [open-id-reported-canceled](open-id-reported-canceled.md): The published release 5 reported an open ID as canceled.

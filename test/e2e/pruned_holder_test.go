@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -42,8 +46,9 @@ func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
 	n.waitForHeight(height+3, 1, 2, 3)
 }
 
-func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
-	t.Parallel()
+// startValidatorsAheadOfAnOldBackup starts validators 1 and 2, which move the next block of the returning one to unarchived/.
+func startValidatorsAheadOfAnOldBackup(t *testing.T) *agedNetwork {
+	t.Helper()
 	network := createAgedNetwork(t, testAccounts)
 	copyFirstBlockFile(t, network, &member{home: network.getHome(returning)})
 	returningHeight := openBlockLog(t, network.getHome(returning)).Height()
@@ -56,7 +61,30 @@ func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
 	network.client, err = network.NewClient()
 	require.NoError(t, err)
 	network.waitForStorage(func(storage *nerovav1.Storage) bool { return storage.GetEarliestHeight() > returningHeight+1 }, 1, 2)
+	return network
+}
 
+func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
+	t.Parallel()
+	network := startValidatorsAheadOfAnOldBackup(t)
 	network.applyAction(scenario.Start, returning)
 	network.waitForHeight(generatedBlockCount+3, returning)
+}
+
+func TestOldBackupCatchesUpFromValidatorsWithDamagedStates(t *testing.T) {
+	t.Parallel()
+	const catchUpTimeout, message = 25 * time.Second, "the only intact state has not caught up"
+	network := startValidatorsAheadOfAnOldBackup(t)
+	network.applyAction(scenario.Kill, 1, 2)
+	for _, index := range []int{1, 2} {
+		require.NoError(t, os.WriteFile(filepath.Join(config.StateDirectory(network.getHome(index)), "manifest"), []byte("damaged"), 0o600))
+	}
+	network.applyAction(scenario.Start, returning, 1, 2)
+	network.waitForStatus(returning, func(status *nerovav1.GetStatusResponse) bool { return countConnectedPeers(status) == 2 })
+	knownissue.ExpectFailure(t, message, func(check require.TestingT) {
+		require.Eventually(check, func() bool {
+			status, err := network.client.GetStatus(t.Context(), returning)
+			return err == nil && status.GetHeight() >= generatedBlockCount
+		}, catchUpTimeout, pollInterval, message)
+	})
 }
