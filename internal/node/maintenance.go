@@ -94,9 +94,11 @@ func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
 
 func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {
 	var status nodeinfo.Status
-	requiresAdvancingNetwork := false
+	var requiresAdvancingNetwork, canVoteAfterReplay bool
 	if mode := n.availability.Load().Mode; mode == nodeinfo.ModeCatchingUp {
 		status = n.GetStatus()
+		_, isValidator := n.chain.Head().System.Validators.FindIndex(status.PublicKey)
+		canVoteAfterReplay = isValidator && !n.mayHaveLostBlocks()
 	} else if mode == nodeinfo.ModeStarting && n.mayHaveLostBlocks() {
 		// Most validators may have lost the same blocks, so the claim of any peer counts.
 		status = n.GetStatus()
@@ -120,7 +122,9 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		n.maintenance.progress.Store(nil)
 		return
 	}
-	monitor.AddSample(catchup.Sample{Time: n.loop.Now(), Height: status.Header.Height, NetworkHeight: status.NetworkHeight})
+	monitor.AddSample(catchup.Sample{
+		Time: n.loop.Now(), Height: status.Header.Height, NetworkHeight: status.NetworkHeight, CanVoteAfterReplay: canVoteAfterReplay,
+	})
 	progress := monitor.GetProgress()
 	n.maintenance.progress.Store(&progress)
 	progressLog.Do(func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/knownissue"
@@ -46,14 +47,19 @@ func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
 	n.waitForHeight(height+3, 1, 2, 3)
 }
 
-// startValidatorsAheadOfAnOldBackup starts validators 1 and 2, which move the next block of the returning one to unarchived/.
-func startValidatorsAheadOfAnOldBackup(t *testing.T) *agedNetwork {
+// startValidatorsAheadOfAnOldBackup starts validators 1 and 2, which prune the next block of the returning one.
+// They serve it from unarchived/, unless usesArchiveDirectory.
+func startValidatorsAheadOfAnOldBackup(t *testing.T, usesArchiveDirectory bool) *agedNetwork {
 	t.Helper()
 	network := createAgedNetwork(t, testAccounts)
 	copyFirstBlockFile(t, network, &member{home: network.getHome(returning)})
 	returningHeight := openBlockLog(t, network.getHome(returning)).Height()
 	for _, index := range []int{1, 2} {
-		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
+		network.editConfig(index, func(settings *config.Config) {
+			if settings.History.RetainedBlocks = 10; usesArchiveDirectory {
+				settings.History.ArchiveDirectory = filepath.Join(network.getHome(index), "pruned")
+			}
+		})
 	}
 	network.applyAction(scenario.Kill, 3)
 	require.NoError(t, network.Start())
@@ -66,15 +72,29 @@ func startValidatorsAheadOfAnOldBackup(t *testing.T) *agedNetwork {
 
 func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
 	t.Parallel()
-	network := startValidatorsAheadOfAnOldBackup(t)
+	network := startValidatorsAheadOfAnOldBackup(t, false)
 	network.applyAction(scenario.Start, returning)
+	network.waitForHeight(generatedBlockCount+3, returning)
+}
+
+func TestNeededValidatorWaitsForAStoppedHolderOfItsBlocks(t *testing.T) {
+	t.Parallel()
+	// It exceeds the 5 s after which a node that no peer serves selects a snapshot.
+	const holderDowntime = 15 * time.Second
+	network := startValidatorsAheadOfAnOldBackup(t, true)
+	network.applyAction(scenario.Start, returning)
+	network.waitForMode(nodeinfo.ModeCatchingUp, returning)
+	time.Sleep(holderDowntime)
+
+	network.applyAction(scenario.Kill, 2)
+	network.applyAction(scenario.Start, 3)
 	network.waitForHeight(generatedBlockCount+3, returning)
 }
 
 func TestOldBackupCatchesUpFromValidatorsWithDamagedStates(t *testing.T) {
 	t.Parallel()
 	const catchUpTimeout, message = 25 * time.Second, "the only intact state has not caught up"
-	network := startValidatorsAheadOfAnOldBackup(t)
+	network := startValidatorsAheadOfAnOldBackup(t, false)
 	network.applyAction(scenario.Kill, 1, 2)
 	for _, index := range []int{1, 2} {
 		require.NoError(t, os.WriteFile(filepath.Join(config.StateDirectory(network.getHome(index)), "manifest"), []byte("damaged"), 0o600))

@@ -28,6 +28,8 @@ const (
 type Sample struct {
 	Time                  time.Duration
 	Height, NetworkHeight uint64
+	// CanVoteAfterReplay means that the node is a validator that only a snapshot would fence.
+	CanVoteAfterReplay bool
 }
 
 // Monitor measures one period of block catch-up, and decides whether a snapshot
@@ -84,7 +86,8 @@ func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer
 	isNetworkStalled := m.IsNetworkStalled()
 	// One peer may claim the block and never send it, so the peers that hold it do not always prevent a snapshot.
 	holderCount, prunedCount := countHolders(peers, last.Height+1)
-	awaitsArchive := isNetworkStalled && holderCount > 0 && last.Time-m.progressAt < maxArchiveDelay
+	// A validator that could end the stall also waits for a holder that is not connected yet.
+	awaitsArchive := isNetworkStalled && (holderCount > 0 || last.CanVoteAfterReplay) && last.Time-m.progressAt < maxArchiveDelay
 	if last.Height == first.Height && prunedCount > holderCount && !awaitsArchive {
 		return fmt.Sprintf("peers have pruned block %d", last.Height+1)
 	}
