@@ -6,8 +6,10 @@
 
 **Cause.** A command ignores the mark of a retired directory. The fenced start renewed the origin of the earlier directory, so the later one looked retired.
 
-**Fix.** A command ignores no mark if the record is stale, or behind the node's own mark.
+**Fix.** A stale record does not renew the origin.
 
-**Cost.** After blocks were abandoned, a retired directory can make the override of a stale record need `--abandon-blocks-after` until a reboot.
+**What failed.** The first fix ignored no mark beside a stale or missing record. A model that tested it found that a retired directory then refused an override after blocks were abandoned (`TestMarkOfARetiredRuntimeDirectoryProvesNoAbandonedBlock`).
+
+**Cost.** None.
 
 **Test.** `TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark` fails without the fix. The original script on four processes passes.

@@ -184,3 +184,14 @@ func TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark(t *testing.T) {
 	require.NoError(t, openWithVolatileMark(t, fileCopy).Close())
 	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
 }
+
+func TestMarkOfARetiredRuntimeDirectoryProvesNoAbandonedBlock(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.MkdirAll(newDirectory)))
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(signer.DiscardVotes(), signBallot(signer, newPrevote(2)), signer.Close()))
+	require.NoError(t, errors.Join(fs.Remove(recordPath), fs.Remove(markPath)))
+	require.EqualValues(t, 1, openSigner(t, fs).GetForgottenCommitHeight())
+}

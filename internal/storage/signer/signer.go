@@ -198,9 +198,9 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	if err := s.recordFile.write(codec.Encode(record)); err != nil {
 		return fmt.Errorf("store signing record: %w", err)
 	}
-	s.volatileMark.writeOrigin(markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight})
 	// The mark stays ahead of a stale record, and so detects a second restore of it.
 	if !record.IsStale {
+		s.volatileMark.writeOrigin(markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight})
 		if err := s.writeMark(record.getHighestStep()); err != nil {
 			return err
 		}

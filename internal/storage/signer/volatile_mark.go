@@ -35,7 +35,7 @@ type volatileMark struct {
 	origin      markOrigin
 }
 
-// markOrigin describes the record that the writer of a volatileMark stored last.
+// markOrigin describes the last record that the writer of a volatileMark stored, unless that was stale.
 type markOrigin struct {
 	// birthTimeNs is that of the record's file, or 0 if it is unknown.
 	birthTimeNs        uint64
@@ -85,12 +85,11 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 // name no runtime directory, or an earlier one. The highest mark that is ahead of record replaces m.
 func (m *volatileMark) detectRollback(record loadedRecord) error {
 	rollbackErr, highest := m.checkRecord(record), m
-	hasVotedWithOwnMark := rollbackErr == nil && !record.IsStale && m.file.step.Height > 0
 	for _, root := range m.searchRoots {
 		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
 			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
 			_ = other.file.load(record.publicKey)
-			if other.loadOrigin(); hasVotedWithOwnMark && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
+			if other.loadOrigin(); m.file.step.Height > 0 && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
 				continue // The node has voted with m since, and lowers no other mark.
 			}
 			if err := other.checkRecord(record); err != nil && (rollbackErr == nil || highest.file.step.CompareStep(other.file.step) < 0) {
@@ -127,7 +126,7 @@ func (m *volatileMark) lowerForOverride(record loadedRecord, discardsVotes bool)
 func (m *volatileMark) precedesOverride(record loadedRecord) bool {
 	// A copy is in a new file, but its binding names the original. Releases before 4 store no binding.
 	birthTimeNs := record.binding.record.BirthTimeNs
-	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 {
+	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 || record.IsStale {
 		return false
 	}
 	// A vote of an earlier release clears IsOverridden, but keeps clearedFenceHeight.
