@@ -112,9 +112,9 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		latest := transitions.GetLatest()
 		status = n.GetStatus()
 		status.NetworkHeight = latest.Header.Height
-		// A snapshot fences a remaining member, so the network must be committing without it.
+		// A snapshot fences a remaining member, so a quorum must be advancing without it.
 		if _, requiresAdvancingNetwork = latest.NextValidators.FindIndex(status.PublicKey); requiresAdvancingNetwork {
-			status.NetworkHeight = catchup.FindHeightOfOneThird(latest.NextValidators, status.Peers)
+			status.NetworkHeight = catchup.FindQuorumHeight(latest.NextValidators, status.Peers)
 		}
 	}
 	if status.NetworkHeight <= status.Header.Height {

@@ -79,8 +79,8 @@ func TestNeededValidatorReplaysTheUnarchivedBlocksOfItsPeers(t *testing.T) {
 
 func TestNeededValidatorWaitsForAStoppedHolderOfItsBlocks(t *testing.T) {
 	t.Parallel()
-	// It exceeds the 5 s after which a node that no peer serves selects a snapshot.
-	const holderDowntime = 15 * time.Second
+	// It exceeds the 30 s in which a node that does not wait has loaded a snapshot.
+	const holderDowntime = 45 * time.Second
 	network := startValidatorsAheadOfAnOldBackup(t, true)
 	network.applyAction(scenario.Start, returning)
 	network.waitForMode(nodeinfo.ModeCatchingUp, returning)

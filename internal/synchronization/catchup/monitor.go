@@ -116,12 +116,12 @@ func countHolders(peers []nodeinfo.Peer, height uint64) (holderCount, prunedCoun
 	return holderCount, prunedCount
 }
 
-// FindHeightOfOneThird returns the highest height that connected peers with over a third of the power of validators claim, or 0.
-func FindHeightOfOneThird(validators *protocol.ValidatorSet, peers []nodeinfo.Peer) uint64 {
+// FindQuorumHeight returns the highest height that connected peers with a quorum of validators claim, or 0.
+func FindQuorumHeight(validators *protocol.ValidatorSet, peers []nodeinfo.Peer) uint64 {
 	var power uint64
 	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b nodeinfo.Peer) int { return cmp.Compare(b.Height, a.Height) }) {
 		if index, isMember := validators.FindIndex(peer.PublicKey); isMember && peer.IsConnected {
-			if power += validators.At(index).Power; validators.ExceedsOneThird(power) {
+			if power += validators.At(index).Power; validators.IsQuorum(power) {
 				return peer.Height
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/internal/synchronization/catchup"
 )
 
@@ -71,4 +72,20 @@ func TestEmptyArchiveLoadsASnapshotOnlyIfPeersHavePruned(t *testing.T) {
 	}
 	require.NotEmpty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 900}}, 0))
 	require.Empty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 1}}, 0))
+}
+
+func TestReplayOfOneThirdRaisesNoQuorumHeight(t *testing.T) {
+	var members []protocol.Validator
+	var peers []nodeinfo.Peer
+	for index, height := range []uint64{361, 331, 9, 361} {
+		key := protocol.NewKeyFromSeed([32]byte{byte(index)}).PublicKey()
+		members = append(members, protocol.Validator{PublicKey: key, Power: 1, Operator: "operator"})
+		peers = append(peers, nodeinfo.Peer{PublicKey: key, Height: height, IsConnected: index < 3})
+	}
+	validators, err := protocol.NewValidatorSet(members)
+	require.NoError(t, err)
+	require.Zero(t, catchup.FindQuorumHeight(validators, peers[:2]))
+	require.EqualValues(t, 9, catchup.FindQuorumHeight(validators, peers))
+	peers[3].IsConnected = true
+	require.EqualValues(t, 331, catchup.FindQuorumHeight(validators, peers))
 }
