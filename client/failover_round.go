@@ -17,6 +17,8 @@ type failoverRound struct {
 	// deniers have failed permanently, one of them with denial.
 	deniers []*endpoint
 	denial  error
+	// isTokenDenied means that a node answered permission_denied.
+	isTokenDenied bool
 	// unavailableCount is the number of refusals that WithHaltTolerance tolerates.
 	unavailableCount int
 	// catchingUpCount is the number of those refusals that have catchingUpMessage.
@@ -29,6 +31,7 @@ func (r *failoverRound) addFailure(e *endpoint, err error, options requestOption
 	switch {
 	case isPermanent(err):
 		r.deniers, r.denial = append(r.deniers, e), selectFailure(r.denial, err)
+		r.isTokenDenied = r.isTokenDenied || isDenied(err)
 	case errors.Is(err, errNoBlock):
 		r.isAwaitingBlock = true
 	case options.isWaitingForNetwork(err):

@@ -81,11 +81,17 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 	if err != nil || result.IsPaid {
 		return result, err
 	}
-	switch status, err := c.CloseRelease4Key(ctx, p, signers...); {
+	switch status, err := c.closeRelease4Key(ctx, p, signers, true); {
 	case err != nil:
 		return PaymentResult{}, err
 	case status == keyed.StatusConsumed:
-		return c.cancelSelectedKey(ctx, p, signers)
+		// If its own read of the consumed key fails, cancelSelectedKey selects the canceled key of the ID.
+		if result, err = c.cancelSelectedKey(ctx, p, signers); result.Status == PaymentCanceled {
+			old := PaymentResult{Account: payment.ListAuthorizingAccounts(p.Operation, p.From)[0], Key: payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference)}
+			old.Status = PaymentConsumed
+			return old, fmt.Errorf("%w: its key of release 4 is consumed, but a second read of that key failed", ErrPaymentConsumed)
+		}
+		return result, err
 	default:
 		return result, nil
 	}
@@ -139,7 +145,7 @@ func (c *Client) buildCancel(ctx context.Context, p Payment) (keyed.Cancel, paym
 
 // selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
 func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (protocol.Operation, payment.Payment, error) {
-	keys, err := c.fetchPaymentKeys(ctx, p)
+	keys, err := c.fetchPaymentKeys(ctx, p, isCancel)
 	if err == nil && !isCancel {
 		err = keys.release4ReadError
 	}
@@ -161,6 +167,8 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 			return nil, payment.Payment{}, fmt.Errorf("nothing was submitted, because release 4 has paid ID %q with other payers and idempotency key %s of account %s", p.ID, earlier.Key, earlier.Account)
 		}
 		return p.attachKey(payment.MoveLegToFront(p.Operation, earlier.Account), earlier.Key)
+	} else if err := c.checkContext(ctx); err != nil {
+		return nil, payment.Payment{}, convertLookupError(fmt.Errorf("search the statements: %w", err))
 	}
 	return operation, contents, nil
 }

@@ -30,7 +30,8 @@ type paymentKeys struct {
 	release4ReadError error
 }
 
-func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentKeys, err error) {
+// fetchPaymentKeys does not retry a denied read of another payer's key at failed nodes if isCancel.
+func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment, isCancel bool) (keys paymentKeys, err error) {
 	id, err := payment.ParseID(p.ID)
 	if err != nil {
 		return keys, err
@@ -44,8 +45,11 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 	}
 	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
 	for _, key := range []*paymentKey{old, current} {
-		status, err := c.GetKeyStatus(ctx, key.contents.Account, key.contents.Key)
-		if err != nil && key.contents.Account != current.contents.Account {
+		hasOtherPayer := key.contents.Account != current.contents.Account
+		status, err := c.GetKeyStatus(ctx, key.contents.Account, key.contents.Key, func(options *requestOptions) {
+			options.stopsAtDenial = isCancel && hasOtherPayer
+		})
+		if err != nil && hasOtherPayer {
 			keys.release4ReadError = fmt.Errorf("%w; release 4 may have paid this ID with idempotency key %s: repeat the call with a node and a token that serve account %s",
 				convertLookupError(err), key.contents.Key, key.contents.Account)
 		} else if err != nil {
@@ -61,7 +65,11 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 // status of the old key, which stays open if signers cannot cancel it. PayOnce and CancelPayment call it.
 func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) (keyed.Status, error) {
 	p.From = selectAccount(p.From, signers)
-	keys, err := c.fetchPaymentKeys(ctx, p)
+	return c.closeRelease4Key(ctx, p, signers, false)
+}
+
+func (c *Client) closeRelease4Key(ctx context.Context, p Payment, signers []protocol.Signer, isCancel bool) (keyed.Status, error) {
+	keys, err := c.fetchPaymentKeys(ctx, p, isCancel)
 	status := keys.release4.status
 	if err = cmp.Or(err, keys.release4ReadError); err == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
 		status, err = c.cancelKeyOfPayment(ctx, keys.release4.contents, signers)

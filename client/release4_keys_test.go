@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -174,4 +175,69 @@ func TestDenialDoesNotHideAnUnprovenKeyStatus(t *testing.T) {
 		_, err := ledger.GetKeyStatus(t.Context(), protocol.Address{2}, protocol.IdempotencyKey{Series: protocol.Series{1}})
 		require.ErrorIs(t, err, errUnprovenState)
 	}
+}
+
+// keyReadFilter fails a read of the keys of account if checkRead returns an error.
+type keyReadFilter struct {
+	nerovav1connect.LedgerServiceClient
+	account   protocol.Address
+	checkRead func() error
+}
+
+func (s keyReadFilter) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
+	if request.GetAddress() == s.account.String() {
+		if err := s.checkRead(); err != nil {
+			return nil, err
+		}
+	}
+	return s.LedgerServiceClient.GetKeyStatuses(ctx, request)
+}
+
+func newSwapPayment(firstPayer, owner protocol.Address) Payment {
+	amount := protocol.NewAmount(1)
+	return Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{{From: firstPayer, To: owner, Amount: amount}, {From: owner, To: firstPayer, Amount: amount}}}}
+}
+
+func TestCancelDoesNotRetryADeniedKeyAtAFailedNode(t *testing.T) {
+	t.Parallel()
+	c, key, other := newCluster(t, 2), protocol.NewKeyFromSeed([32]byte{1}), protocol.Address{0xff, 0xfe}
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Hour})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var denialCount atomic.Int64
+	ledger.endpoints[0].service = keyReadFilter{ledger.endpoints[0].service, other, func() error {
+		// One read precedes the cancel's submission, and one follows it.
+		if denialCount.Add(1) > 2 {
+			cancel()
+		}
+		return errDenied
+	}}
+	ledger.endpoints[1].service = keyReadFilter{ledger.endpoints[1].service, other, func() error { return errors.New("connection refused") }}
+	_, err := ledger.CancelPayment(ctx, newSwapPayment(other, key.PublicKey().Address()), key)
+	require.NoError(t, ctx.Err(), "the denied read was retried")
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "cancel the key of release 4", "this step follows the cancel of the ID")
+}
+
+// Only the second of three reads shows that the first leg's payer has consumed the key of release 4.
+func TestCancelDoesNotReportCanceledAfterItSawAConsumedKey(t *testing.T) {
+	t.Parallel()
+	c, key, other := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1}), protocol.Address{0xff, 0xfe}
+	swap := newSwapPayment(other, key.PublicKey().Address())
+	paidKey := payment.DeriveRelease4Key(swap.ID, swap.Operation, "")
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version, Writes: []trie.Entry{newKeyEntry(other, paidKey, keyed.StatusConsumed)}})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	ledger := c.newClient(Config{HedgeDelay: time.Hour})
+	var readCount atomic.Int64
+	ledger.endpoints[0].service = keyReadFilter{ledger.endpoints[0].service, other, func() error {
+		if readCount.Add(1) == 2 {
+			return nil
+		}
+		return errDenied
+	}}
+	result, err := ledger.CancelPayment(t.Context(), swap, key)
+	require.NotEqual(t, PaymentCanceled, result.Status)
+	require.ErrorIs(t, err, ErrPaymentConsumed)
 }

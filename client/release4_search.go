@@ -95,6 +95,7 @@ func (s *searchCache) getStatement(address protocol.Address) *searchedStatement 
 // FindRelease4Payment returns a recent payment that release 4 made under the ID of p, with any
 // contents. Its absence proves nothing: the key hashes the contents, so only a statement
 // shows it, and nodes need not keep one. Unless p is a settlement, p.From must be set.
+// The end of ctx interrupts the search, so check ctx.Err() after a false isFound.
 func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.Payment, isFound bool) {
 	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
 	// A limited token finds it in the statement of another payer.
@@ -133,6 +134,7 @@ func hasIDOwner(earlier payment.Payment, account protocol.Address) bool {
 // FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under
 // ids, with any contents. A missing ID proves nothing: the search needs a statement index, and covers about
 // 800 recent entries. For over 1,000 ids it covers fewer, because each pair takes up to three hashes.
+// The end of ctx interrupts the search, so check ctx.Err() afterward.
 func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Address, ids []string) map[string]payment.Payment {
 	const maxPairCount = 1000 * (maxSearchEntryCount + searchPageSize)
 	if len(ids) == 0 {
@@ -155,16 +157,32 @@ func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Addr
 	return found
 }
 
+// listRecentPayments returns nil if ctx ends. The read continues until the client closes, so that a later call uses its result.
 func (c *Client) listRecentPayments(ctx context.Context, address protocol.Address) []payment.Payment {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	statement, minHeight := c.searches.getStatement(address), c.GetVerifiedHeight()
 	select {
 	case statement.semaphore <- struct{}{}:
-		defer func() { <-statement.semaphore }()
 	case <-ctx.Done():
 		return nil
 	}
+	result := make(chan []payment.Payment, 1)
+	go func() {
+		payments := c.updateStatement(c.ctx, statement, address, minHeight)
+		<-statement.semaphore
+		result <- payments
+	}()
+	select {
+	case payments := <-result:
+		return payments
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// updateStatement reads statement through at least minHeight, and returns its payments. The caller holds its semaphore.
+func (c *Client) updateStatement(ctx context.Context, statement *searchedStatement, address protocol.Address, minHeight uint64) []payment.Payment {
 	if statement.attemptedHeight >= minHeight {
 		return statement.payments
 	}

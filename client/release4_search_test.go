@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/node/api/apitest"
@@ -294,4 +295,49 @@ func TestBurstEvictsNoPaymentOfRelease4(t *testing.T) {
 	statement.addPayments(burst)
 	_, isFound = ledger.FindRelease4Payment(t.Context(), rent)
 	knownissue.ExpectFailure(t, "the payment is evicted", func(t require.TestingT) { require.True(t, isFound, "the payment is evicted") })
+}
+
+func TestSearchOutlivesItsCallAndEndsWithTheClient(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version})
+	c.commitBlocks(1)
+	ledger := c.newClient(Config{HedgeDelay: time.Hour, MaxStateAge: time.Hour})
+	requestContexts, responses := make(chan context.Context, 1), make(chan *nerovav1.GetStatementResponse, 1)
+	ledger.endpoints[0].service = statementStub{ledger.endpoints[0].service, func(ctx context.Context, _ *nerovav1.GetStatementRequest) (*nerovav1.GetStatementResponse, error) {
+		requestContexts <- ctx
+		select {
+		case response := <-responses:
+			return response, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}}
+	rent := Payment{ID: "rent", Operation: protocol.Transfer{To: protocol.Address{9}, Amount: protocol.NewAmount(1)}}
+	interruptSearch := func(account protocol.Address) (requestContext context.Context) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		result := make(chan error, 1)
+		rent.From = account
+		go func() {
+			_, _, err := ledger.PreparePayment(ctx, rent)
+			result <- err
+		}()
+		requestContext = <-requestContexts
+		cancel()
+		err := <-result
+		assert.ErrorIs(t, err, context.Canceled)
+		assert.ErrorContains(t, err, "look up earlier payments")
+		require.NoError(t, requestContext.Err(), "the read must outlive its call")
+		return requestContext
+	}
+	interruptSearch(protocol.Address{1})
+	responses <- &nerovav1.GetStatementResponse{}
+	_, _, err := ledger.PreparePayment(t.Context(), rent)
+	require.NoError(t, err)
+	require.Empty(t, requestContexts, "the repetition must use the first read")
+
+	requestContext := interruptSearch(protocol.Address{2})
+	ledger.Close()
+	<-requestContext.Done()
 }

@@ -10,6 +10,7 @@ import (
 // FindSharedPayer returns an account other than ownAccount that has recently paid a recipient with one of its keys in
 // keysByRecipient, if the key of ownAccount signed that payment or is a signer of that account. A false isFound proves
 // nothing: the search needs a statement index and a token for the recipient, and covers about 800 recent entries of each.
+// The end of ctx interrupts the search, so check ctx.Err() after a false isFound.
 func (c *Client) FindSharedPayer(
 	ctx context.Context, ownAccount protocol.Address, keysByRecipient map[protocol.Address][]protocol.IdempotencyKey,
 ) (payer protocol.Address, isFound bool) {

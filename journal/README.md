@@ -168,6 +168,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [cancel-in-unheld-asset](cancel-in-unheld-asset.md): A transfer of an asset that the payer never held could not be canceled.
 - [cancel-of-recreated-file](cancel-of-recreated-file.md): A cancel of a recreated file succeeded and left its ID open.
 - [cancel-without-settlement-assets](cancel-without-settlement-assets.md): A payer who had held none of a settlement's assets could not cancel it.
+- [canceled-after-a-consumed-key](canceled-after-a-consumed-key.md): A cancel reported a settlement as canceled after it had seen it paid.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
 - [checkpoint-below-abandoned-end](checkpoint-below-abandoned-end.md): A low checkpoint accepted the abandoned chain's later blocks.
@@ -193,6 +194,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [denial-skipped-the-key-check](denial-skipped-the-key-check.md): A denied read made `transaction submit` pay twice.
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
 - [denied-submission-said-no-answer](denied-submission-said-no-answer.md): A denied submission said that no node answered.
+- [distant-index-failed-go-payments](distant-index-failed-go-payments.md): A distant statement index made every Go payment time out.
 - [earlier-build-left-release-4-key](earlier-build-left-release-4-key.md): Release 4 paid an ID although this build had reported it closed.
 - [earlier-runtime-directory-hid-the-mark](earlier-runtime-directory-hid-the-mark.md): A return to an earlier runtime directory hid a mark.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
@@ -235,6 +237,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
 - [late-proposer-keeps-its-block-size](late-proposer-keeps-its-block-size.md): An overloaded proposer kept its block size after missing its round.
 - [limited-cancel-hid-a-payment](limited-cancel-hid-a-payment.md): A cancel with a limited token reported a paid settlement as canceled.
+- [limited-cancel-waited-for-a-dead-node](limited-cancel-waited-for-a-dead-node.md): A cancel with a limited token waited a minute for a dead node.
 - [limited-issuer-mints-again](limited-issuer-mints-again.md): An issuer with a limited token mints an ID of release 4 again.
 - [limited-token-could-not-cancel-settlement](limited-token-could-not-cancel-settlement.md): A limited token could not cancel a settlement that it owned.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.

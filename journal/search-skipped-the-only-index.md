@@ -10,6 +10,8 @@
 
 **Cost.** If no healthy node completes the search, a paused node delays each command by up to 1.5 s, and an SDK client once in 30 s. With one of four validators paused and no index, `transfer --payment-id` took 4.0 s instead of 3.0 s. With that validator killed, it took 2.0 s as before.
 
+A distant index is read page by page, without a time limit, because paying after one would allow the double payment again. With the only index at a round trip of 700 ms and recipients with 900 entries, `transfer --payment-id` without `--from` took 40.5 s instead of 1.9 s, and a file of 8 rows 179 s instead of 2.0 s. `--from` omits the search of the recipients. An SDK client's [first calls can time out](distant-index-failed-go-payments.md).
+
 **Test.** `TestSearchReachesTheOnlyIndexWithThePayment` and "a search returns to the only index after a failure" fail without the fix. `TestSilentEndpointsDelayOneSearchInARetryInterval` and "a silent endpoint is probed once in 30 s" bound the cost. Both original scripts pass.
 
 **What remains.** An index that is down, or needs over 1.5 s, is not searched. The client cannot tell it from a dead node without an index, and failing closed would stop all payments with an ID while any listed node is down. `TestSearchWaitsForASlowIndex` is expected to fail.

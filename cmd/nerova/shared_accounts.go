@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -88,6 +89,8 @@ func checkRecipientStatements(
 		return nil
 	} else if payer, isFound := ledger.FindSharedPayer(command.Context(), sender, keysByRecipient); isFound {
 		return newMissingSenderError("this key also signs for account "+payer.String()+", which has paid the same ID or idempotency key to this recipient", sender)
+	} else if err := command.Context().Err(); err != nil {
+		return fmt.Errorf("look up earlier payments to the recipients: %w", err)
 	}
 	return nil
 }

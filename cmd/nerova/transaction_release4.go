@@ -104,14 +104,16 @@ func generateDraftNonce(command *cobra.Command, ledger *client.Client, operation
 }
 
 // searchRelease4Payment returns the payment with which a statement shows that release 4 has paid the ID of draft.
-func searchRelease4Payment(ctx context.Context, ledger *client.Client, draft *offline.Draft) (found payment.Payment, isFound bool) {
+func searchRelease4Payment(ctx context.Context, ledger *client.Client, draft *offline.Draft) (found payment.Payment, isFound bool, _ error) {
 	for _, cancel := range draft.Release4Cancels {
 		target := client.Payment{ID: cancel.Target.ID, From: cancel.Target.Account, Operation: cancel.TargetOperation}
 		if found, isFound = ledger.FindRelease4Payment(ctx, target); isFound {
-			return found, true
+			return found, true, nil
+		} else if err := ctx.Err(); err != nil {
+			return found, false, fmt.Errorf("%w: look up earlier payments: %w", client.ErrOutcomeUnknown, err)
 		}
 	}
-	return found, false
+	return found, false, nil
 }
 
 // checkRelease4Key rejects a payment whose ID release 4 has paid or canceled since draft was created.
@@ -128,11 +130,11 @@ func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline
 			canceledError = err
 		}
 	}
-	old, isFound := searchRelease4Payment(ctx, ledger, draft)
+	old, isFound, err := searchRelease4Payment(ctx, ledger, draft)
 	if !isFound {
-		return canceledError
+		return cmp.Or(err, canceledError)
 	}
-	err := checkRelease4Status(ctx, ledger, draft, old)
+	err = checkRelease4Status(ctx, ledger, draft, old)
 	if err != nil && selectExitCode(err) == exitKeyConsumed && !old.HasSameContents(draft.Payment) {
 		return &exitError{code: exitConflict, cause: fmt.Errorf("conflict: nothing was submitted, because release 4 has paid this ID with other contents and idempotency key %s", old.Key)}
 	}
@@ -190,9 +192,9 @@ func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.D
 		return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)
 	} else if receipt.Result.Code == protocol.ResultSucceeded {
 		isPaid, err := submitRelease4Cancels(command, ledger, draft)
-		if _, isFound := searchRelease4Payment(command.Context(), ledger, draft); isPaid || isFound {
+		if _, isFound, searchError := searchRelease4Payment(command.Context(), ledger, draft); isPaid || isFound {
 			return convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key)
-		} else if err != nil {
+		} else if err = cmp.Or(err, searchError); err != nil {
 			return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)
 		}
 	}

@@ -194,7 +194,12 @@ export class Client {
       const result = await this.#cancelSelectedKey(paymentId, payment, signers);
       if (result.isPaid || (await this.#closeRelease4Key(paymentId, payment, signers)) !== "consumed")
         return result;
-      return this.#cancelSelectedKey(paymentId, payment, signers);
+      // If its own read of the consumed key is denied, #cancelSelectedKey selects the canceled key of the ID.
+      const secondResult = await this.#cancelSelectedKey(paymentId, payment, signers);
+      if (secondResult.isPaid) return secondResult;
+      throw new PaymentConsumedError(
+        new Error("the key of release 4 is consumed, but a second read of that key failed"),
+      );
     });
   }
 

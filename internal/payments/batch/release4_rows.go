@@ -61,6 +61,9 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 	}
 	var paid errorList
 	earlierPayments := b.options.Ledger.FindRelease4Payments(ctx, b.options.Account, ids)
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("look up earlier payments: %w", err)
+	}
 	for _, row := range rows {
 		if earlier, isPaid := earlierPayments[row.id]; isPaid {
 			paid.addError(fmt.Errorf("line %d: release 4 has paid payment ID %q with other contents or letter case, under idempotency key %s: "+
