@@ -195,3 +195,11 @@ func TestMarkOfARetiredRuntimeDirectoryProvesNoAbandonedBlock(t *testing.T) {
 	require.NoError(t, errors.Join(fs.Remove(recordPath), fs.Remove(markPath)))
 	require.EqualValues(t, 1, openSigner(t, fs).GetForgottenCommitHeight())
 }
+
+func TestStaleRecordIsNotBehindAMarkThatPrecedesItsOverride(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.OverrideFence(), signer.MarkStale(), signer.Close()))
+	require.Zero(t, openSigner(t, fs).GetForgottenCommitHeight())
+}

@@ -198,9 +198,14 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	if err := s.recordFile.write(codec.Encode(record)); err != nil {
 		return fmt.Errorf("store signing record: %w", err)
 	}
+	origin := markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight}
+	if record.IsStale {
+		// A later time would make the marks of other runtime directories look retired.
+		origin.birthTimeNs = cmp.Or(s.volatileMark.origin.birthTimeNs, origin.birthTimeNs)
+	}
+	s.volatileMark.writeOrigin(origin)
 	// The mark stays ahead of a stale record, and so detects a second restore of it.
 	if !record.IsStale {
-		s.volatileMark.writeOrigin(markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight})
 		if err := s.writeMark(record.getHighestStep()); err != nil {
 			return err
 		}

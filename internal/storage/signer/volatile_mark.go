@@ -35,9 +35,9 @@ type volatileMark struct {
 	origin      markOrigin
 }
 
-// markOrigin describes the last record that the writer of a volatileMark stored, unless that was stale.
+// markOrigin describes the record that the writer of a volatileMark stored last.
 type markOrigin struct {
-	// birthTimeNs is that of the record's file, or 0 if it is unknown.
+	// birthTimeNs is that of the record's file, or 0 if it is unknown. A stale record does not replace it.
 	birthTimeNs        uint64
 	clearedFenceHeight uint64
 }
@@ -126,7 +126,7 @@ func (m *volatileMark) lowerForOverride(record loadedRecord, discardsVotes bool)
 func (m *volatileMark) precedesOverride(record loadedRecord) bool {
 	// A copy is in a new file, but its binding names the original. Releases before 4 store no binding.
 	birthTimeNs := record.binding.record.BirthTimeNs
-	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 || record.IsStale {
+	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 {
 		return false
 	}
 	// A vote of an earlier release clears IsOverridden, but keeps clearedFenceHeight.
