@@ -6,8 +6,12 @@
 
 **Cause.** It waited for a block only while a connected peer claimed it.
 
-**Fix.** While the network is stalled, a validator with an intact signing record waits up to five minutes in any case.
+**Fix.** While the network is stalled, a validator that has lost no block or vote waits up to five minutes in any case, if its head is older than the replay-protection window.
 
-**Cost.** If no node has the blocks, the snapshot, and so an override after it, comes five minutes later. A holder that is down for longer still leaves the validator fenced.
+**What failed.** A model that tested the first fix found that it delayed a snapshot that would not fence by five minutes, which led to the condition on the head's age. It also found that a peer's replay ended the wait, so only a new maximum of the network's height now ends a stall (`TestReplayOfAPeerDoesNotEndAStall`).
+
+**Cost.** If no node has the blocks, the snapshot, and so an override after it, comes five minutes later. So does a snapshot that would not fence, if the halt itself has aged the head. After a false height, a follower prefers replay until the network passes that height.
+
+**What remains.** A holder that is down for longer still leaves the validator fenced. A validator that restored a backup does not wait, because its snapshot usually fences nothing, and it does not know the time of its last vote (`TestRestoredValidatorWaitsForAStoppedHolderOfItsBlocks`).
 
 **Test.** `TestNeededValidatorWaitsForAStoppedHolderOfItsBlocks` fails without the fix.

@@ -98,7 +98,8 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	if mode := n.availability.Load().Mode; mode == nodeinfo.ModeCatchingUp {
 		status = n.GetStatus()
 		_, isValidator := n.chain.Head().System.Validators.FindIndex(status.PublicKey)
-		canVoteAfterReplay = isValidator && !n.mayHaveLostBlocks()
+		// A snapshot includes the certificates of the replay-protection window, so it fences no validator with a more recent head.
+		canVoteAfterReplay = isValidator && !n.mayHaveLostBlocks() && n.loop.WallTimeMs() > status.Header.TimeMs+protocol.MaxValidityMs
 	} else if mode == nodeinfo.ModeStarting && n.mayHaveLostBlocks() {
 		// Most validators may have lost the same blocks, so the claim of any peer counts.
 		status = n.GetStatus()

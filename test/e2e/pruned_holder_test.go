@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
 func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
@@ -89,6 +91,21 @@ func TestNeededValidatorWaitsForAStoppedHolderOfItsBlocks(t *testing.T) {
 	network.applyAction(scenario.Kill, 2)
 	network.applyAction(scenario.Start, 3)
 	network.waitForHeight(generatedBlockCount+3, returning)
+}
+
+func TestRestoredValidatorWaitsForAStoppedHolderOfItsBlocks(t *testing.T) {
+	t.Parallel()
+	const lastVoteHeight, message = 100, "the validator has not waited for the holder"
+	network := startValidatorsAheadOfAnOldBackup(t, true)
+	opened := openSigner(t, network.getHome(returning))
+	_, err := opened.Sign(protocol.Ballot{Version: 1, Height: lastVoteHeight, Type: protocol.VotePrevote, BlockHash: protocol.Hash{1}}, nil)
+	require.NoError(t, errors.Join(err, opened.Close()))
+	network.applyAction(scenario.Start, returning)
+	knownissue.ExpectFailure(t, message, func(check require.TestingT) {
+		require.Never(check, func() bool {
+			return len(network.findLogEntries(returning, "loading a snapshot")) > 0
+		}, waitTimeout, pollInterval, message)
+	})
 }
 
 func TestOldBackupCatchesUpFromValidatorsWithDamagedStates(t *testing.T) {

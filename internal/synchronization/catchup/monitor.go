@@ -38,6 +38,8 @@ type Monitor struct {
 	startHeight uint64
 	// progressAt is the time of the first sample at the latest height.
 	progressAt time.Duration
+	// maxEarlierNetworkHeight is the highest NetworkHeight before samples.
+	maxEarlierNetworkHeight uint64
 	// samples spans rateWindow once that much time has passed.
 	samples []Sample
 }
@@ -52,6 +54,7 @@ func (m *Monitor) AddSample(sample Sample) {
 	}
 	m.samples = append(m.samples, sample)
 	for len(m.samples) > 2 && sample.Time-m.samples[1].Time >= rateWindow {
+		m.maxEarlierNetworkHeight = max(m.maxEarlierNetworkHeight, m.samples[0].NetworkHeight)
 		m.samples = m.samples[1:]
 	}
 }
@@ -71,9 +74,10 @@ func (m *Monitor) GetProgress() nodeinfo.Progress {
 	return progress
 }
 
-// IsNetworkStalled reports whether the network's height has not risen during the last rateWindow.
+// IsNetworkStalled reports whether the network's height has reached no new maximum during the last rateWindow.
+// A peer that connects and replays lowers and raises that height without a commit.
 func (m *Monitor) IsNetworkStalled() bool {
-	return m.samples[len(m.samples)-1].NetworkHeight <= m.samples[0].NetworkHeight
+	return m.samples[len(m.samples)-1].NetworkHeight <= max(m.samples[0].NetworkHeight, m.maxEarlierNetworkHeight)
 }
 
 // FindSnapshotReason returns why the node should load a snapshot, or "".

@@ -8,8 +8,8 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/protocol"
 )
 
 // observeReplay samples 10 s of a replay from height 1.
@@ -88,4 +88,12 @@ func TestReplayOfOneThirdRaisesNoQuorumHeight(t *testing.T) {
 	require.EqualValues(t, 9, catchup.FindQuorumHeight(validators, peers))
 	peers[3].IsConnected = true
 	require.EqualValues(t, 331, catchup.FindQuorumHeight(validators, peers))
+}
+
+func TestReplayOfAPeerDoesNotEndAStall(t *testing.T) {
+	var monitor catchup.Monitor
+	for index, networkHeight := range []uint64{361, 361, 331, 340, 350, 361, 362} {
+		monitor.AddSample(catchup.Sample{Time: time.Duration(index) * 5 * time.Second, Height: 9, NetworkHeight: networkHeight})
+		require.Equal(t, networkHeight <= 361, monitor.IsNetworkStalled(), "sample %d", index)
+	}
 }
