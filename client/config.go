@@ -179,7 +179,7 @@ type requestOptions struct {
 	// toleratesSilence keeps a read at a silent node until the call's own timeout.
 	toleratesSilence bool
 	outlastsHalt     bool
-	// stopsAtDenial ends a read after a failed round in which any node denied it. The error is still not a denial.
+	// stopsAtDenial ends a read after a failed round in which any node denied it and none was left as silent. The error is still not a denial.
 	stopsAtDenial bool
 }
 

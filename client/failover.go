@@ -68,7 +68,7 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 		// A halted network is no reason to end a block stream.
 		if resolved.isWaitingForNetwork(err) && c.canBeHalted(ctx, round) {
 			deadline = time.Now().Add(c.config.RetryTimeout)
-		} else if time.Now().After(deadline) || resolved.stopsAtDenial && round.isTokenDenied {
+		} else if time.Now().After(deadline) || resolved.stopsAtDenial && round.isTokenDenied && !round.hasSilentEndpoint {
 			return round.explainTimeout(err)
 		}
 		select {

@@ -19,6 +19,8 @@ type failoverRound struct {
 	denial  error
 	// isTokenDenied means that a node answered permission_denied.
 	isTokenDenied bool
+	// hasSilentEndpoint means that a call was abandoned before its timeout.
+	hasSilentEndpoint bool
 	// unavailableCount is the number of refusals that WithHaltTolerance tolerates.
 	unavailableCount int
 	// catchingUpCount is the number of those refusals that have catchingUpMessage.
@@ -32,6 +34,8 @@ func (r *failoverRound) addFailure(e *endpoint, err error, options requestOption
 	case isPermanent(err):
 		r.deniers, r.denial = append(r.deniers, e), selectFailure(r.denial, err)
 		r.isTokenDenied = r.isTokenDenied || isDenied(err)
+	case errors.Is(err, errSilent):
+		r.hasSilentEndpoint = true
 	case errors.Is(err, errNoBlock):
 		r.isAwaitingBlock = true
 	case options.isWaitingForNetwork(err):

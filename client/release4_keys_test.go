@@ -241,3 +241,21 @@ func TestCancelDoesNotReportCanceledAfterItSawAConsumedKey(t *testing.T) {
 	require.NotEqual(t, PaymentCanceled, result.Status)
 	require.ErrorIs(t, err, ErrPaymentConsumed)
 }
+
+func TestCancelRetriesADeniedKeyAtADistantNode(t *testing.T) {
+	t.Parallel()
+	c, other := newCluster(t, 2), protocol.Address{0xff, 0xfe}
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Hour})
+	var readCount atomic.Int64
+	ledger.endpoints[0].service = keyReadFilter{ledger.endpoints[0].service, other, func() error { return errDenied }}
+	ledger.endpoints[1].service = keyReadFilter{ledger.endpoints[1].service, other, func() error {
+		if readCount.Add(1) == 1 {
+			return errSilent
+		}
+		return nil
+	}}
+	keys, err := ledger.fetchPaymentKeys(t.Context(), newSwapPayment(other, protocol.Address{1}), true)
+	require.NoError(t, errors.Join(err, keys.release4ReadError))
+}

@@ -74,6 +74,12 @@ func (s *searchCache) excludeEndpoint(e *endpoint) {
 	s.excludedUntil[e] = time.Now().Add(searchRetryInterval)
 }
 
+func (s *searchCache) clearExclusions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.excludedUntil)
+}
+
 func (s *searchCache) isExcluded(e *endpoint) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -170,6 +176,11 @@ func (c *Client) listRecentPayments(ctx context.Context, address protocol.Addres
 	result := make(chan []payment.Payment, 1)
 	go func() {
 		payments := c.updateStatement(c.ctx, statement, address, minHeight)
+		if ctx.Err() != nil {
+			// The repetition of an interrupted call must not skip an index that failed while no call waited.
+			statement.attemptedHeight = statement.readHeight
+			c.searches.clearExclusions()
+		}
 		<-statement.semaphore
 		result <- payments
 	}()

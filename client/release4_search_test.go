@@ -341,3 +341,22 @@ func TestSearchOutlivesItsCallAndEndsWithTheClient(t *testing.T) {
 	ledger.Close()
 	<-requestContext.Done()
 }
+
+func TestFailureAfterAnInterruptedCallExcludesNoIndex(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	ledger := c.newClient(Config{HedgeDelay: time.Hour})
+	require.NoError(t, ledger.WaitForHeight(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header.Height))
+	markUnhealthyForADay(ledger, ledger.endpoints[0])
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var requestCount atomic.Int64
+	ledger.endpoints[0].service = statementStub{ledger.endpoints[0].service, func(context.Context, *nerovav1.GetStatementRequest) (*nerovav1.GetStatementResponse, error) {
+		requestCount.Add(1)
+		cancel()
+		return nil, protocol.NewRefusal(protocol.RefusalNotIndexed, "test") // It excludes an endpoint, as a timeout does.
+	}}
+	ledger.listRecentPayments(ctx, protocol.Address{1})
+	ledger.listRecentPayments(t.Context(), protocol.Address{1})
+	require.EqualValues(t, 2, requestCount.Load())
+}

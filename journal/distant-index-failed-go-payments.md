@@ -11,3 +11,5 @@
 **Cost.** A read continues after its call has ended. The first calls of a client can still time out. The search of recipients stays sequential, because concurrent reads over a slow link could time out and miss a payment.
 
 **Test.** `TestSearchOutlivesItsCallAndEndsWithTheClient` fails without the fix. The checks in the commands and payment files have no test. In the original script, the first call timed out, the second paid after 6.5 s, and the others took 0.5 s.
+
+**What failed.** A model that tested this fix paused the index between two calls. The read that had outlived the first call excluded it, and the repetition paid an ID of release 4 again. Such a read now ends every exclusion (`TestFailureAfterAnInterruptedCallExcludesNoIndex`).

@@ -11,3 +11,5 @@
 **Cost.** If only some nodes accept the token for that payer, and all of those fail once, the cancel reports an unknown outcome and must be repeated.
 
 **Test.** `TestCancelDoesNotRetryADeniedKeyAtAFailedNode` fails without the fix. In the original script, the call took 0.4 s, and the later submission failed with `key_canceled`.
+
+**What failed.** A model that tested this fix found that it gave up on a healthy distant node, which the first round leaves after 500 ms. Such a round is now repeated once, so a paused node delays each of the two reads by its timeout (`TestCancelRetriesADeniedKeyAtADistantNode`).
