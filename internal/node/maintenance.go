@@ -119,7 +119,7 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		}
 	}
 	if status.NetworkHeight <= status.Header.Height {
-		*monitor = catchup.Monitor{}
+		monitor.Reset()
 		n.maintenance.progress.Store(nil)
 		return
 	}

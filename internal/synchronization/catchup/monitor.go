@@ -44,9 +44,21 @@ type Monitor struct {
 	samples []Sample
 }
 
-// AddSample must precede the first call of any other method.
+// Reset ends the period. The next one keeps its highest NetworkHeight if it starts at the
+// same Height, because a peer that connects interrupts a period until its status arrives.
+func (m *Monitor) Reset() {
+	for _, sample := range m.samples {
+		m.startHeight, m.maxEarlierNetworkHeight = sample.Height, max(m.maxEarlierNetworkHeight, sample.NetworkHeight)
+	}
+	m.samples = nil
+}
+
+// AddSample must precede the first call of any other method in a period.
 func (m *Monitor) AddSample(sample Sample) {
 	if len(m.samples) == 0 {
+		if sample.Height != m.startHeight {
+			m.maxEarlierNetworkHeight = 0
+		}
 		m.startHeight = sample.Height
 	}
 	if len(m.samples) == 0 || sample.Height != m.samples[len(m.samples)-1].Height {
