@@ -257,6 +257,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
 - [missing-lookup-was-a-final-refusal](missing-lookup-was-a-final-refusal.md): A proxy's HTTP 404 made a payment ID read as refused.
 - [missing-state-was-never-rebuilt](missing-state-was-never-rebuilt.md): A missing state was never rebuilt.
+- [move-lost-an-unused-override](move-lost-an-unused-override.md): A move loses an override that no vote has followed.
 - [needed-validator-did-not-wait-for-a-stopped-holder](needed-validator-did-not-wait-for-a-stopped-holder.md): A needed validator did not wait for a stopped holder of its blocks.
 - [needed-validator-skipped-unarchived-blocks](needed-validator-skipped-unarchived-blocks.md): A needed validator skipped blocks that its peers held in `unarchived/`.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.

@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -202,4 +203,18 @@ func TestStaleRecordIsNotBehindAMarkThatPrecedesItsOverride(t *testing.T) {
 	signer = openSigner(t, fs)
 	require.NoError(t, errors.Join(signer.OverrideFence(), signer.MarkStale(), signer.Close()))
 	require.Zero(t, openSigner(t, fs).GetForgottenCommitHeight())
+}
+
+func TestMoveKeepsAnOverrideThatNoVoteHasFollowed(t *testing.T) {
+	fs := memfs.New()
+	source := openSigner(t, fs)
+	require.NoError(t, source.OverrideFence())
+	destination := fs.Clone()
+	code, err := source.BeginMove(prepareMove(t, destination))
+	require.NoError(t, err)
+	moved := openSigner(t, destination)
+	require.NoError(t, moved.FinishMove(code))
+	knownissue.ExpectFailure(t, "the override is lost", func(t require.TestingT) {
+		require.True(t, moved.Record().IsOverridden, "the override is lost")
+	})
 }
