@@ -346,6 +346,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
 - [slow-snapshot-offers](slow-snapshot-offers.md): A node loaded no snapshot if every offer took over 3 s.
 - [snapshot-leases](snapshot-leases.md): Peers' leases could take every snapshot slot.
+- [stale-record-lowered-the-mark](stale-record-lowered-the-mark.md): A stale record lowered the mark in memory.
 - [stalled-log-kept-unarchived-files](stalled-log-kept-unarchived-files.md): A log that could not be pruned kept the unarchived files.
 - [stalled-seed-hides-network-height](stalled-seed-hides-network-height.md): A stalled seed kept a follower from loading a snapshot.
 - [stalled-signer-held-a-call](stalled-signer-held-a-call.md): A stalled signer held a payment call without end.

@@ -218,3 +218,17 @@ func TestMoveKeepsAnOverrideThatNoVoteHasFollowed(t *testing.T) {
 		require.True(t, moved.Record().IsOverridden, "the override is lost")
 	})
 }
+
+func TestStaleRecordOfAnEarlierOverrideKeepsTheVolatileMark(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.SetFence(6), signer.OverrideFence(), signBallot(signer, newPrevote(7)), signer.Close()))
+	firstRestore, secondRestore := fs.CloneImage(), fs.CloneImage()
+	signer = openWithVolatileMark(t, fs)
+	require.NoError(t, errors.Join(signer.SetFence(8), signer.OverrideFence(), signBallot(signer, newPrevote(9)), signer.Close()))
+
+	copyRuntimeDirectory(t, fs, firstRestore)
+	require.NoError(t, openSigner(t, firstRestore).Close())
+	require.NoError(t, openWithVolatileMark(t, firstRestore).Close())
+	copyRuntimeDirectory(t, firstRestore, secondRestore)
+	require.ErrorIs(t, signBallot(openWithVolatileMark(t, secondRestore), newPrevote(9)), ErrFenced)
+}

@@ -72,10 +72,12 @@ func (m *volatileMark) writeOrigin(origin markOrigin) {
 	}
 }
 
-// checkRecord returns ErrRestored if record is behind the mark. It first lowers a mark that precedes an override.
+// checkRecord returns ErrRestored if record is behind the mark. It first lowers a mark that precedes an override, unless record is stale.
 func (m *volatileMark) checkRecord(record loadedRecord) error {
 	if m.precedesOverride(record) {
-		m.write(mark{record.publicKey, record.getHighestStep()})
+		if !record.IsStale {
+			m.write(mark{record.publicKey, record.getHighestStep()})
+		}
 		return nil
 	}
 	return record.checkReaches(m.file.step, m.file.path)
