@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,8 +37,14 @@ const searchRetryInterval = 30 * time.Second
 type searchCache struct {
 	mutex      sync.Mutex
 	statements map[protocol.Address]*searchedStatement
-	// excludedUntil has the time before which searchSkippedEndpoints omits an endpoint.
-	excludedUntil map[*endpoint]time.Time
+	exclusions map[*endpoint]searchExclusion
+}
+
+// searchExclusion makes searchSkippedEndpoints omit an endpoint before endsAt.
+type searchExclusion struct {
+	endsAt time.Time
+	// hasIndex means that the endpoint answered the probe before it failed.
+	hasIndex bool
 }
 
 type searchedStatement struct {
@@ -65,25 +72,25 @@ func mergePayments(newer, older []payment.Payment) []payment.Payment {
 	return merged[:min(len(merged), maxSearchEntryCount+searchPageSize)]
 }
 
-func (s *searchCache) excludeEndpoint(e *endpoint) {
+func (s *searchCache) excludeEndpoint(e *endpoint, hasIndex bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.excludedUntil == nil {
-		s.excludedUntil = map[*endpoint]time.Time{}
+	if s.exclusions == nil {
+		s.exclusions = map[*endpoint]searchExclusion{}
 	}
-	s.excludedUntil[e] = time.Now().Add(searchRetryInterval)
+	s.exclusions[e] = searchExclusion{endsAt: time.Now().Add(searchRetryInterval), hasIndex: hasIndex}
 }
 
-func (s *searchCache) clearExclusions() {
+func (s *searchCache) clearIndexExclusions() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clear(s.excludedUntil)
+	maps.DeleteFunc(s.exclusions, func(_ *endpoint, exclusion searchExclusion) bool { return exclusion.hasIndex })
 }
 
 func (s *searchCache) isExcluded(e *endpoint) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Now().Before(s.excludedUntil[e])
+	return time.Now().Before(s.exclusions[e].endsAt)
 }
 
 func (s *searchCache) getStatement(address protocol.Address) *searchedStatement {
@@ -179,7 +186,7 @@ func (c *Client) listRecentPayments(ctx context.Context, address protocol.Addres
 		if ctx.Err() != nil {
 			// The repetition of an interrupted call must not skip an index that failed while no call waited.
 			statement.attemptedHeight = statement.readHeight
-			c.searches.clearExclusions()
+			c.searches.clearIndexExclusions()
 		}
 		<-statement.semaphore
 		result <- payments
@@ -255,7 +262,7 @@ func (c *Client) searchEndpoints(
 			c.dispatcher.reportFailure(e, err)
 			skipped = append(skipped, e)
 		case GetRefusalCode(err) == protocol.RefusalNotIndexed:
-			c.searches.excludeEndpoint(e)
+			c.searches.excludeEndpoint(e, false)
 		}
 	}
 	c.searchSkippedEndpoints(ctx, skipped, address, heights.To, func(e *endpoint) (isComplete bool, _ error) {
@@ -274,9 +281,9 @@ func (c *Client) searchEndpoints(
 func (c *Client) searchSkippedEndpoints(
 	ctx context.Context, endpoints []*endpoint, address protocol.Address, height uint64, search func(*endpoint) (isComplete bool, _ error),
 ) {
-	recordFailure := func(e *endpoint, err error, startedAt time.Time) {
+	recordFailure := func(e *endpoint, err error, startedAt time.Time, hasIndex bool) {
 		if err != nil && ctx.Err() == nil && (time.Since(startedAt) >= c.config.computeSilenceTimeout() || GetRefusalCode(err) == protocol.RefusalNotIndexed) {
-			c.searches.excludeEndpoint(e)
+			c.searches.excludeEndpoint(e, hasIndex)
 		}
 	}
 	endpoints = slices.DeleteFunc(endpoints, c.searches.isExcluded)
@@ -294,7 +301,7 @@ func (c *Client) searchSkippedEndpoints(
 				indexed <- e
 				return
 			} else if !errors.Is(probeContext.Err(), context.Canceled) {
-				recordFailure(e, err, startedAt)
+				recordFailure(e, err, startedAt, false)
 			}
 			indexed <- nil
 		}()
@@ -303,7 +310,7 @@ func (c *Client) searchSkippedEndpoints(
 		if e := <-indexed; e != nil {
 			startedAt := time.Now()
 			isComplete, err := search(e)
-			if recordFailure(e, err, startedAt); isComplete {
+			if recordFailure(e, err, startedAt, true); isComplete {
 				return
 			}
 		}

@@ -344,19 +344,25 @@ func TestSearchOutlivesItsCallAndEndsWithTheClient(t *testing.T) {
 
 func TestFailureAfterAnInterruptedCallExcludesNoIndex(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1)
-	ledger := c.newClient(Config{HedgeDelay: time.Hour})
-	require.NoError(t, ledger.WaitForHeight(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header.Height))
-	markUnhealthyForADay(ledger, ledger.endpoints[0])
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var requestCount atomic.Int64
-	ledger.endpoints[0].service = statementStub{ledger.endpoints[0].service, func(context.Context, *nerovav1.GetStatementRequest) (*nerovav1.GetStatementResponse, error) {
-		requestCount.Add(1)
+	// The repetition must return to an index, and must not wait again for an endpoint that failed its probe.
+	for answersProbe, expectedProbeCount := range map[bool]int64{true: 2, false: 1} {
+		c := newCluster(t, 1)
+		ledger := c.newClient(Config{HedgeDelay: time.Hour})
+		require.NoError(t, ledger.WaitForHeight(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header.Height))
+		markUnhealthyForADay(ledger, ledger.endpoints[0])
+		ctx, cancel := context.WithCancel(t.Context())
+		var probeCount atomic.Int64
+		ledger.endpoints[0].service = statementStub{ledger.endpoints[0].service, func(_ context.Context, request *nerovav1.GetStatementRequest) (*nerovav1.GetStatementResponse, error) {
+			if cancel(); request.GetPageSize() == 1 {
+				if probeCount.Add(1); answersProbe {
+					return &nerovav1.GetStatementResponse{}, nil
+				}
+			}
+			return nil, protocol.NewRefusal(protocol.RefusalNotIndexed, "test") // It excludes an endpoint, as a timeout does.
+		}}
+		ledger.listRecentPayments(ctx, protocol.Address{1})
+		ledger.listRecentPayments(t.Context(), protocol.Address{1})
 		cancel()
-		return nil, protocol.NewRefusal(protocol.RefusalNotIndexed, "test") // It excludes an endpoint, as a timeout does.
-	}}
-	ledger.listRecentPayments(ctx, protocol.Address{1})
-	ledger.listRecentPayments(t.Context(), protocol.Address{1})
-	require.EqualValues(t, 2, requestCount.Load())
+		require.Equal(t, expectedProbeCount, probeCount.Load(), "answersProbe %v", answersProbe)
+	}
 }

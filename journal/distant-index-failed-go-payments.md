@@ -12,4 +12,4 @@
 
 **Test.** `TestSearchOutlivesItsCallAndEndsWithTheClient` fails without the fix. The checks in the commands and payment files have no test. In the original script, the first call timed out, the second paid after 6.5 s, and the others took 0.5 s.
 
-**What failed.** A model that tested this fix paused the index between two calls. The read that had outlived the first call excluded it, and the repetition paid an ID of release 4 again. Such a read now ends every exclusion (`TestFailureAfterAnInterruptedCallExcludesNoIndex`).
+**What failed.** A model that tested this fix paused the index between two calls. The read that had outlived the first call excluded it, and the repetition paid an ID of release 4 again. Such a read now ends the exclusion of a node that has answered its probe (`TestFailureAfterAnInterruptedCallExcludesNoIndex`). Ending every exclusion failed too: another model found that calls with a deadline of 1.5 s then never paid beside a paused node.
