@@ -2,6 +2,8 @@
 
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code at the time of the decision; the [manual](../README.md#documentation) describes it today.
 
+## Release 6
+
 ## Consensus and recovery
 
 - [deterministic-replica](deterministic-replica.md): one event loop that the node and the simulator share.

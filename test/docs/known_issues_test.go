@@ -28,9 +28,12 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 			return err
 		}))
 	}
-	readme, err := fs.ReadFile(repository, "README.md")
-	require.NoError(t, err)
-	listedNames := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(readme), -1)
+	var listedNames []string
+	for _, page := range []string{"README.md", "docs/known-issues.md"} {
+		content, err := fs.ReadFile(repository, page)
+		require.NoError(t, err)
+		listedNames = append(listedNames, regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(content), -1)...)
+	}
 	slices.Sort(listedNames)
 	require.ElementsMatch(t, markedNames, slices.Compact(listedNames))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // ExpectFailure runs check, which asserts the right behavior. The test fails unless check does,
-// with expectedMessage in each of its failures. The README's known issues must name the test.
+// with expectedMessage in each of its failures. The known issues must name the test.
 func ExpectFailure(t testing.TB, expectedMessage string, check func(require.TestingT)) {
 	t.Helper()
 	require.NotEmpty(t, expectedMessage)
@@ -25,7 +25,7 @@ func compareFailures(expectedMessage string, check func(require.TestingT)) error
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		return fmt.Errorf("the expected failure %q did not occur: if the bug is fixed, remove ExpectFailure and the README's entry", expectedMessage)
+		return fmt.Errorf("the expected failure %q did not occur: if the bug is fixed, remove ExpectFailure and its known issue", expectedMessage)
 	}
 	for _, message := range recorder.messages {
 		if !strings.Contains(message, expectedMessage) {
