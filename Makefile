@@ -20,7 +20,7 @@ build: ## Build bin/nerova, the latest release
 	$(GO_BUILD) -o bin/nerova ./cmd/nerova
 
 .PHONY: releases
-releases: build ## Build bin/nerova, bin/nerova-1 to -4 and -5-pinned from releases.toml, and bin/nerova-5
+releases: build ## Build bin/nerova, bin/nerova-1 to -5 and -5-pinned from releases.toml, and bin/nerova-6
 	scripts/build_releases.sh bin
 
 .PHONY: faulty-builds
@@ -123,8 +123,8 @@ test-cpu-fallbacks: ## Check signatures and hashing without ADX, BMI2, AVX2 and 
 
 .PHONY: record-vectors
 record-vectors: ## Record the vectors and the configuration of the unreleased protocol version again
-	@! grep -q rules/v5/ internal/ledger/conformance/testdata/frozen.sha256 || { echo "Protocol version 5 is frozen." >&2; exit 1; }
-	: >internal/ledger/rules/v5/vectors.json >internal/ledger/rules/v5/config.json
+	@! grep -q rules/v6/ internal/ledger/conformance/testdata/frozen.sha256 || { echo "Protocol version 6 is frozen." >&2; exit 1; }
+	: >internal/ledger/rules/v6/vectors.json >internal/ledger/rules/v6/config.json
 	-go test ./internal/ledger/conformance -run 'MatchesVectors|MatchesGoldenFile' >/dev/null
 	go test ./internal/ledger/conformance
 

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Usage: build_releases.sh OUTPUT_DIRECTORY
 # Builds nerova-N for each release: the latest from the working tree, the others
-# from their commits in releases.toml. A pin of the latest one becomes nerova-N-pinned.
+# from their last commits in releases.toml. If nerova-N is a correction, such as 5.1,
+# nerova-N-pinned is the release as it was first published.
 # Concurrent runs may share the cache.
 set -euo pipefail
 
-LATEST_RELEASE=5
+LATEST_RELEASE=6
 
 mkdir -p "${1:?usage: build_releases.sh OUTPUT_DIRECTORY}"
 output_directory=$(cd "$1" && pwd)
@@ -25,7 +26,8 @@ build_release() {
 # prints is the one that the go command found there.
 build_pinned_release() {
 	local number=$1 commit=$2 name=$3
-	local cached_path=$cache_directory/nerova-$number-$commit source_directory=$checkout_directory/$number
+	local cached_path=$cache_directory/nerova-$number-$commit source_directory=$checkout_directory/$name
+	echo "$name: commit $commit"
 	if [[ ! -x $cached_path ]]; then
 		git clone --quiet --shared --no-checkout . "$source_directory"
 		git -C "$source_directory" checkout --quiet --detach "$commit"
@@ -42,14 +44,13 @@ if [[ -z $pinned_releases ]]; then
 	echo "Building every release from the working tree, each limited to its protocol versions and peer capabilities."
 fi
 for number in $(seq "$LATEST_RELEASE"); do
-	commit=$(awk -v number="$number" '$1 == number {print $2}' <<<"$pinned_releases")
-	if [[ -n $commit ]]; then
-		name=nerova-$number
-		((number < LATEST_RELEASE)) || name+=-pinned
-		echo "$name: commit $commit"
-		build_pinned_release "$number" "$commit" "$name"
+	mapfile -t commits < <(awk -v number="$number" 'int($1) == number {print $2}' <<<"$pinned_releases")
+	if ((${#commits[@]} > (number < LATEST_RELEASE ? 1 : 0))); then
+		build_pinned_release "$number" "${commits[0]}" "nerova-$number-pinned"
 	fi
-	if [[ -z $commit ]] || ((number == LATEST_RELEASE)); then
+	if ((${#commits[@]} > 0 && number < LATEST_RELEASE)); then
+		build_pinned_release "$number" "${commits[-1]}" "nerova-$number"
+	else
 		echo "nerova-$number: working tree"
 		build_release "$PWD" "$output_directory/nerova-$number" "-ldflags=-X=nerova.example/ledger/internal/ledger/release.numberLimit=$number"
 	fi

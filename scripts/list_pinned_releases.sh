@@ -1,18 +1,23 @@
 #!/usr/bin/env bash
-# Prints "NUMBER COMMIT" for each release of releases.toml. If the git history
-# lacks any of the commits, it prints nothing, and the reason on standard error.
+# Prints "NAME COMMIT" for each release of releases.toml, such as 5 and its correction 5.1.
+# If the git history lacks any of the commits, it prints nothing, and the reason on standard error.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-commits=()
+names=() commits=() number=0 correction=0
 while IFS= read -r line; do
-	number=$((${#commits[@]} + 1))
-	pattern="^$number = \"([0-9a-f]{40})\"[[:space:]]*\$"
+	next_release=$((number + 1)) next_correction=$number.$((correction + 1))
+	pattern="^($next_release|\"$next_correction\") = \"([0-9a-f]{40})\"[[:space:]]*\$"
 	if [[ ! $line =~ $pattern ]]; then
-		echo "releases.toml: expected $number = \"<40 hexadecimal digits>\", found: $line" >&2
+		echo "releases.toml: expected $next_release or \"$next_correction\" = \"<40 hexadecimal digits>\", found: $line" >&2
 		exit 1
 	fi
-	commits+=("${BASH_REMATCH[1]}")
+	if [[ ${BASH_REMATCH[1]} == "$next_release" ]]; then
+		names+=("$next_release") number=$next_release correction=0
+	else
+		names+=("$next_correction") correction=$((correction + 1))
+	fi
+	commits+=("${BASH_REMATCH[2]}")
 done < <(grep -Ev '^(#.*|\[commits\])?[[:space:]]*$' releases.toml)
 
 if ((${#commits[@]} == 0)); then
@@ -30,5 +35,5 @@ for commit in "${commits[@]}"; do
 	fi
 done
 for index in "${!commits[@]}"; do
-	echo "$((index + 1)) ${commits[index]}"
+	echo "${names[index]} ${commits[index]}"
 done

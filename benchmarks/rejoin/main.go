@@ -46,7 +46,7 @@ type settings struct {
 func main() {
 	var s settings
 	flag.StringVar(&s.Directory, "directory", ".devnet/rejoin", "directory of the network; an existing one is reused")
-	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1 to nerova-5")
+	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1 to nerova-6")
 	flag.IntVar(&s.BlockCount, "blocks", 20_000, "number of generated blocks")
 	flag.IntVar(&s.TransactionsPerBlock, "transactions", 3000, "payments per generated block")
 	flag.Uint64Var(&s.accountCount, "accounts", 10_000_000, "number of accounts")
@@ -54,7 +54,7 @@ func main() {
 	flag.IntVar(&s.initialVersion, "initial-version", 3, "protocol version of genesis; the generated blocks activate the next two")
 	flag.IntVar(&s.serverCount, "servers", 3, "validators that hold the history, each with a copy of the state: 1 or 3")
 	flag.StringVar(&s.StateDirectory, "state-directory", "", "directory of each validator's initial state, with {index} replaced")
-	flag.StringVar(&s.binary, "binary", "nerova-5", "the returning validator's binary in -release-directory, such as cold-5")
+	flag.StringVar(&s.binary, "binary", "nerova-6", "the returning validator's binary in -release-directory, such as cold-5")
 	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the payments; 0 is uniform")
 	flag.IntVar(&s.TemporaryValidatorCount, "temporary-validators", 146, "validators that exist only in the generated blocks")
 	flag.Float64Var(&s.rate, "rate", 3000, "transactions per second while the validator returns")
@@ -147,7 +147,7 @@ func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
 	}
 	log.Printf("generating %d accounts and %d blocks of %d payments", s.accountCount, s.BlockCount, s.TransactionsPerBlock)
 	plan := scenario.New(s.serverCount+1, s.initialVersion)
-	plan.Binaries = map[int]string{s.initialVersion: "nerova-5"}
+	plan.Binaries = map[int]string{s.initialVersion: "nerova-6"}
 	if s.serverCount == 1 {
 		plan.Power.List = []uint64{1, loneServerPower}
 	}

@@ -35,7 +35,7 @@ func newDevnetRunCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&f.workload.path, "trace", "", "trace file")
 	flags.StringVar(&f.scenario.path, "scenario", "", "scenario file")
-	flags.StringVar(&f.options.ReleaseDirectory, "release-directory", "", "directory of nerova-1 to nerova-5 (default: that of this program)")
+	flags.StringVar(&f.options.ReleaseDirectory, "release-directory", "", "directory of nerova-1 to nerova-6 (default: that of this program)")
 	addDevnetOptionFlags(flags, &f.options.Options)
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the keys and of a generated trace or scenario (default: random)")
 	flags.Uint64Var(&f.options.FillerCount, "filler-balances", 0, "number of unused balances, of 49 bytes each, that enlarge the state")

@@ -45,7 +45,7 @@ func newDevnetUpCommand() *cobra.Command {
 	flags.SortFlags = false
 	addDevnetOptionFlags(flags, &f.options)
 	flags.StringVar(&f.options.ReleaseDirectory, "release-directory", "",
-		"directory of nerova-1 to nerova-5 (default: run this program, or what the network last ran)")
+		"directory of nerova-1 to nerova-6 (default: run this program, or what the network last ran)")
 	flags.Uint64Var(&f.specification.Seed, "seed", 0, "seed of the validators' keys (default: random)")
 	f.scenario.addNetworkFlags(flags)
 	addOpeningBalanceFlags(flags, &f.specification.Accounts, upAccountCount)

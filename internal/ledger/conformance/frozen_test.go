@@ -73,7 +73,11 @@ func TestGeneratedChainCoversEveryVersionAndFailure(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, succeededVersions, release.Number)
+	formatVersions := map[protocol.Version]bool{}
+	for _, operation := range release.ListDefinitions()[release.Number-1].Operations {
+		formatVersions[operation.Format.Version] = true
+	}
+	require.Equal(t, formatVersions, succeededVersions)
 	require.Subset(t, codes, []protocol.ResultCode{
 		protocol.ResultInsufficientFunds, protocol.ResultOverflow, protocol.ResultUnknownAsset, protocol.ResultUnauthorized,
 		protocol.ResultKeyConsumed, protocol.ResultKeyCanceled,

@@ -13,9 +13,10 @@ import (
 	v3 "nerova.example/ledger/internal/ledger/rules/v3"
 	v4 "nerova.example/ledger/internal/ledger/rules/v4"
 	v5 "nerova.example/ledger/internal/ledger/rules/v5"
+	v6 "nerova.example/ledger/internal/ledger/rules/v6"
 )
 
-var definitions = []rules.Definition{v1.Define(), v2.Define(), v3.Define(), v4.Define(), v5.Define()}
+var definitions = []rules.Definition{v1.Define(), v2.Define(), v3.Define(), v4.Define(), v5.Define(), v6.Define()}
 
 // numberLimit is empty, except where scripts/build_releases.sh lacks the commit of a
 // pinned release and sets it at link time. Such a binary offers only the protocol

@@ -25,7 +25,7 @@ type Options struct {
 	// MaxOverloadRetries configures the clients; see client.Config.
 	MaxOverloadRetries int
 	Directory          string
-	// ReleaseDirectory holds nerova-1 to nerova-5. For an existing
+	// ReleaseDirectory holds nerova-1 to nerova-6. For an existing
 	// network it defaults to the last one used.
 	ReleaseDirectory string
 	// CacheDirectory holds the opening balances. It defaults to Directory.

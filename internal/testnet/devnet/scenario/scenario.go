@@ -19,7 +19,7 @@ const (
 )
 
 // LatestRelease is the highest release that a scenario can name.
-const LatestRelease = 5
+const LatestRelease = 6
 
 // Action is the effect of an Event.
 type Action string
