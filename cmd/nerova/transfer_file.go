@@ -108,5 +108,5 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		// The exit code must report the payments.
 		printWarning(command, "the summary was not printed: "+printErr.Error())
 	}
-	return report.addClosedRows(errors.Join(err, payments.CheckOmittedRows()), payments.CheckConflicts())
+	return report.addClosedRows(err, payments.CheckConflicts())
 }

@@ -39,9 +39,7 @@ func (r paymentFileReport) explainRunError(runError error) error {
 // addClosedRows fails the command if this batch cannot pay a row, because the payer may
 // have reused its ID for another debt. The code is exitKeyConsumed only if no row is unpaid.
 func (r paymentFileReport) addClosedRows(err, conflicts error) error {
-	if r.Paths != nil && r.Unpaid != "" {
-		err = errors.Join(err, fmt.Errorf("the earlier release left rows unpaid, and their old keys are now canceled: pay them with --file %s", r.Unpaid))
-	} else if r.CanceledCount > 0 {
+	if r.CanceledCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d rows are canceled: no payment can use their IDs", r.CanceledCount))
 	}
 	if conflicts != nil {
@@ -100,6 +98,5 @@ func (r paymentFileReport) writeText(w io.Writer) {
 	if r.Paths != nil {
 		writeField("Results", r.Results)
 		writeField("Receipts", r.Receipts)
-		writeField("Unpaid rows", r.Unpaid)
 	}
 }

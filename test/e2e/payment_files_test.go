@@ -112,33 +112,33 @@ func (p *payer) getPinnedPayCommand(release int) string {
 	return getReleasePath(release) + payLegacyFileArguments
 }
 
-func TestMigratedFileCannotBePaidByItsEarlierRelease(t *testing.T) {
+func TestFileOfAnEarlierReleaseIsRefusedAndFinishedWithRelease5(t *testing.T) {
 	t.Parallel()
-	const migrate = "nerova" + payLegacyFileArguments + "may.csv --state-directory "
 	for _, release := range []int{3, 4} {
 		t.Run(fmt.Sprint("release ", release), func(t *testing.T) {
 			t.Parallel()
 			p, recipient := startPayer(t, latestRelease), protocol.Address{1}
 			payEarlier := p.getPinnedPayCommand(release) + "may.csv --label may"
-			p.writeInvoices("may.csv", recipient, 2)
-			p.requireExitCode(0, payEarlier+" && cp -r may.csv.may.batch older")
+			requireRefusals := func() {
+				for _, command := range []string{payFileCommand, "nerova" + payLegacyFileArguments} {
+					for _, flags := range []string{"", " --state-directory may.csv.may.batch", " --state-directory other", " --dry-run"} {
+						require.Contains(t, p.requireExitCode(1, command+"may.csv"+flags), "release 5.1 on the unchanged file, with --state-directory may.csv.may.batch")
+					}
+				}
+				require.Equal(t, "3", p.getUnits(recipient, 0))
+			}
 			p.writeInvoices("may.csv", recipient, 3)
 			p.requireExitCode(0, payEarlier)
-			require.Contains(t, p.requireExitCode(1, payFileCommand+"may.csv"), "--state-directory may.csv.may.batch")
-			require.Contains(t, p.requireExitCode(0, migrate+"may.csv.may.batch"), "3, of which 0 in this run")
-			if release == 3 {
-				require.Contains(t, p.requireExitCode(5, migrate+"older"), "older copy")
-			} else {
-				require.Contains(t, p.requireExitCode(6, migrate+"older"), "1 rows are paid_earlier")
-			}
-
 			p.writeInvoices("may.csv", recipient, 5)
+			requireRefusals()
+
+			migrate := getReleasePath(5) + payLegacyFileArguments + "may.csv --state-directory may.csv.may.batch"
+			require.Contains(t, p.requireExitCode(1, migrate), "--file may.may.unpaid.csv")
+			requireRefusals()
 			for range 2 {
-				require.Contains(t, p.requireExitCode(1, migrate+"may.csv.may.batch"), "--file may.may.unpaid.csv")
 				p.requireExitCode(0, "nerova transfer --key treasury.key --file may.may.unpaid.csv")
 			}
 			require.Contains(t, p.requireExitCode(1, payEarlier), "unknown record kind")
-			p.requireExitCode(1, payEarlier+" --state-directory older")
 			require.Equal(t, "5", p.getUnits(recipient, 0))
 		})
 	}

@@ -96,17 +96,17 @@ func continueStoredNetwork(t *testing.T, release int) {
 		extractEntries(p.waitForOutput("nerova statement --json "+payee)))
 	require.Contains(t, p.requireExitCode(0, "nerova transaction submit signed.json"), "succeeded")
 
-	// The release was killed before it learned that rows 6 to 10 were paid. Only row 11 is new.
+	// The release was killed before it learned that rows 6 to 10 were paid.
 	p.waitForOutput(fmt.Sprintf(`nerova upgrade status | grep -E 'Active version: +%d'`, latestRelease))
-	require.Contains(t, p.requireExitCode(0, pay+"payments.csv && nerova receipt verify payments.receipts"), "Verified receipts: 10")
-	p.requireExitCode(1, `echo `+payee+`,EUR,1.00,INV-11 >> payments.csv && `+pay+"payments.csv")
-	require.Contains(t, p.requireExitCode(0, pay+"payments.unpaid.csv"), "1, of which 1 in this run")
+	require.Contains(t, p.requireExitCode(1, pay+"payments.csv --id-column reference"), "run this command with release 5.1")
+	p.requireExitCode(0, "nerova transfer --key treasury.key --amount 1 --payment-id INV-11 --to "+payee)
 	if release >= 4 {
 		const supplier = `"$(nerova key show supplier.key | awk '/^Address/ {print $2}')"`
-		p.requireExitCode(0, pay+"paid.csv && "+pay+"payroll.csv --state-directory payroll.csv.may.batch")
-		p.requireExitCode(1, pay+"payroll.csv --state-directory payroll.csv.june.batch")
-		p.requireExitCode(0, pay+"payroll.june.unpaid.csv && nerova transfer --key treasury.key --amount 5 --payment-id Fee-1 --to "+supplier)
-		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), "21.00")
+		for _, arguments := range []string{"paid.csv", "payroll.csv", "payroll.csv --state-directory payroll.csv.june.batch"} {
+			require.Contains(t, p.requireExitCode(1, pay+arguments), "run this command with release 5.1")
+		}
+		p.requireExitCode(0, "nerova transfer --key treasury.key --amount 5 --payment-id Fee-1 --to "+supplier)
+		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), "15.00")
 		defer p.requireExitCode(0, "nerova certificate activate")
 	}
 

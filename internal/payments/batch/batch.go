@@ -2,8 +2,7 @@
 //
 // A row's idempotency key follows from its payment ID alone, so the ledger rejects a
 // second payment from any file on any machine. The journal only tells this batch's
-// payments from those of others, keeps their receipts and detects a dropped ID. The
-// migration files resolve the state directories of releases 1 to 4.
+// payments from those of others, keeps their receipts and detects a dropped ID.
 // journal/payment-file-ids.md gives the reasons.
 package batch
 
@@ -37,25 +36,19 @@ type Paths struct {
 	StateDirectory string `json:"state_directory"`
 	Results        string `json:"results_file"`
 	Receipts       string `json:"receipts_file"`
-	// Unpaid is the payment file that a migration exports.
-	Unpaid string `json:"unpaid_file,omitempty"`
 }
 
 // NewPaths returns the paths beside a payment file. A stateDirectory other than ""
 // continues the batch of a file that had another name.
 func NewPaths(paymentFile, stateDirectory string) Paths {
-	return newPaths(paymentFile, stateDirectory, "")
-}
-
-func newPaths(paymentFile, stateDirectory, stemSuffix string) Paths {
 	// An extension with a digit, as in payments.001, is what distinguishes the file from others.
-	stem := paymentFile + stemSuffix
+	stem := paymentFile
 	if !strings.ContainsAny(filepath.Ext(paymentFile), "0123456789") {
-		stem = trimExtension(paymentFile) + stemSuffix
+		stem = trimExtension(paymentFile)
 	}
 	return Paths{
 		PaymentFile: paymentFile, StateDirectory: filepath.Clean(cmp.Or(stateDirectory, paymentFile+stateSuffix)),
-		Results: stem + resultsSuffix, Receipts: stem + ".receipts", Unpaid: stem + ".unpaid.csv",
+		Results: stem + resultsSuffix, Receipts: stem + ".receipts",
 	}
 }
 
@@ -101,8 +94,6 @@ type Batch struct {
 	pacer   signingPacer
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
-	// exported holds the rows of Paths.Unpaid.
-	exported []exportedRow
 	// outputs names the files that Run has written.
 	outputs Paths
 }
@@ -110,15 +101,11 @@ type Batch struct {
 // Open validates the whole payment file in input, and locks and reads its state directory.
 func Open(input io.Reader, options Options) (*Batch, error) {
 	b := &Batch{options: options, journal: newJournal(options)}
-	isLegacy, err := detectLegacyState(options, b.journal)
+	err := rejectEarlierRelease(options)
 	if err != nil {
 		return nil, err
 	}
-	if isLegacy {
-		b.rows, err = readLegacyRows(input, options)
-	} else {
-		b.rows, err = ReadRows(input, options.Format, options.Account)
-	}
+	b.rows, err = ReadRows(input, options.Format, options.Account)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, because %s is invalid:\n%w", options.Paths.PaymentFile, err)
 	}
@@ -135,10 +122,7 @@ func Open(input io.Reader, options Options) (*Batch, error) {
 	case err != nil:
 		return nil, err
 	}
-	if err = b.journal.loadRecords(); err == nil && isLegacy != (b.journal.legacy != nil) {
-		err = errors.New("an earlier release has just begun to pay this file")
-	}
-	if err != nil {
+	if err = b.journal.loadRecords(); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
@@ -153,14 +137,8 @@ func (b *Batch) Close() error {
 }
 
 // Run pays the rows whose IDs are open, and writes the result files even if it ends
-// early. It returns nil if no row remains unknown or not sent. For the state directory
-// of an earlier release it runs the migration instead, which pays nothing.
+// early. It returns nil if no row remains unknown or not sent.
 func (b *Batch) Run(ctx context.Context) error {
-	run := b.payRows
-	if b.journal.legacy != nil {
-		b.prepareMigration()
-		run = b.migrate
-	}
 	b.attachAttempts()
 	for _, a := range b.journal.attempts {
 		b.startHeight = max(b.startHeight, a.position.Height)
@@ -168,7 +146,7 @@ func (b *Batch) Run(ctx context.Context) error {
 	if err := b.readStartHeight(ctx); err != nil {
 		return err
 	}
-	err := run(ctx)
+	err := b.payRows(ctx)
 	// The results of such a file would omit a payment.
 	if droppedErr := b.checkDroppedRows(); droppedErr != nil {
 		return cmp.Or(err, droppedErr)

@@ -183,7 +183,7 @@ func TestRestrictedAccountSendsNothing(t *testing.T) {
 }
 
 func FuzzApplyRecord(f *testing.F) {
-	for kind := range uint8(recordCancels + 1) {
+	for kind := range uint8(recordSigned + 2) {
 		for _, size := range []int{4, 85, 92} {
 			f.Add(append([]byte{kind}, make([]byte, size)...))
 		}

@@ -14,12 +14,6 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// cancelKeys returns nil once each of keys is canceled or consumed. The account must have held asset.
-func (b *Batch) cancelKeys(ctx context.Context, keys []protocol.IdempotencyKey, asset protocol.AssetID) error {
-	_, err := b.closeKeys(ctx, keys, b.newCancelSigner(asset))
-	return err
-}
-
 // signCancelsFunc returns a cancel that is valid now for each of keys.
 type signCancelsFunc func(ctx context.Context, keys []protocol.IdempotencyKey) ([]*protocol.Transaction, error)
 
@@ -35,7 +29,7 @@ func (b *Batch) newCancelSigner(asset protocol.AssetID) signCancelsFunc {
 
 var errKeyConsumed = errors.New("a payment has consumed the key")
 
-// closeKeys is cancelKeys, and also returns the keys that it found consumed.
+// closeKeys returns no error once each of keys is canceled or consumed. It returns the keys that it found consumed.
 func (b *Batch) closeKeys(ctx context.Context, keys []protocol.IdempotencyKey, signCancels signCancelsFunc) (consumed []protocol.IdempotencyKey, _ error) {
 	for idleCount := 0; len(keys) > 0; {
 		chunk := keys[:min(b.pacer.getChunkSize(maxInFlight), len(keys))]

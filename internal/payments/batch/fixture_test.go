@@ -48,8 +48,6 @@ type fixture struct {
 	node    *prunedNode
 	disk    *memfs.FS
 	options Options
-	// hasIDs is false for the file of an earlier release.
-	hasIDs bool
 	// failsPayments gives every payment to recipient a failure receipt.
 	failsPayments bool
 	balances      map[protocol.Address]protocol.Amount
@@ -70,7 +68,7 @@ func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(ledger.Close)
 	key := protocol.GenerateKey()
-	f.hasIDs, f.options = true, Options{
+	f.options = Options{
 		Ledger: ledger, Account: key.PublicKey().Address(), Signers: []protocol.Signer{key}, Paths: NewPaths("/files/payments.csv", ""),
 		Format: csvfile.Options{Assets: []protocol.Asset{{Code: "EUR"}}}, ReportProgress: func(string) {},
 	}
@@ -170,10 +168,7 @@ func (f *fixture) executeTransfer(transfer payment.Payment) (protocol.ResultCode
 
 // formatFile takes rows of the form ID;AMOUNT, ID;AMOUNT;REFERENCE or ID;AMOUNT;REFERENCE;ASSET.
 func (f *fixture) formatFile(rows []string) io.Reader {
-	text := bytes.NewBufferString("to;;amount;reference\n")
-	if f.hasIDs {
-		text = bytes.NewBufferString("to;payment_id;amount;reference\n")
-	}
+	text := bytes.NewBufferString("to;payment_id;amount;reference\n")
 	if len(rows) > 0 && strings.Count(rows[0], ";") == 3 {
 		text = bytes.NewBufferString("to;payment_id;amount;reference;asset\n")
 	}

@@ -16,7 +16,7 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// The first byte of a record. migration_journal.go has the other values.
+// The first byte of a record. earlier_release.go lists the values that are taken.
 const (
 	recordReceipts = 2
 	recordSigned   = 7
@@ -32,8 +32,6 @@ type attempt struct {
 	id              string
 	signers         []protocol.PublicKey
 	nonce, expiryMs uint64
-	// isUnkeyed means that release 3 signed the transaction, which does not carry the key.
-	isUnkeyed bool
 	// isKeyOpen is what the ledger last proved about the key of an unknown attempt.
 	isKeyOpen bool
 	// row has the same key. It is nil if the file has dropped that ID.
@@ -60,9 +58,7 @@ type journal struct {
 	// attempts has the latest attempt of each key, in the order of the first ones.
 	attempts      []*attempt
 	attemptsByKey map[protocol.IdempotencyKey]*attempt
-	// legacy is nil unless an earlier release began the journal.
-	legacy *legacyHistory
-	claims claimStore
+	claims        claimStore
 }
 
 func newJournal(options Options) *journal {
@@ -130,7 +126,7 @@ func (j *journal) applyRecord(record []byte) (err error) {
 			j.findAttempt(r, group[index].Body).applyReceipt(group[index].Receipt)
 		}
 	default:
-		err = j.applyLegacyRecord(kind, r)
+		r.Failf("record kind %d belongs to another release", kind)
 	}
 	return cmp.Or(r.Finish(), err)
 }
@@ -161,9 +157,6 @@ func (j *journal) applySigned(r *codec.Reader) error {
 }
 
 func (j *journal) findAttempt(r *codec.Reader, body protocol.Body) *attempt {
-	if j.legacy != nil {
-		return j.findLegacyAttempt(r, body.Nonce-j.legacy.firstNonce)
-	}
 	decoded, err := payment.Decode(body)
 	a := j.attemptsByKey[decoded.Key]
 	if err != nil || a == nil || a.nonce != body.Nonce {
@@ -274,10 +267,5 @@ func (j *journal) readReceipts() iter.Seq2[client.ReceiptGroup, error] {
 
 // buildBody returns the same bytes in every run.
 func (j *journal) buildBody(a *attempt) protocol.Body {
-	operation := a.buildOperation()
-	if a.isUnkeyed {
-		// Release 3 has validated the reference.
-		operation, _ = payment.NewTransfer(a.transfer, a.reference)
-	}
-	return protocol.NewBody(j.genesis, a.expiryMs, a.nonce, payment.AttachAccount(operation, j.account, a.signers), a.signers...)
+	return protocol.NewBody(j.genesis, a.expiryMs, a.nonce, payment.AttachAccount(a.buildOperation(), j.account, a.signers), a.signers...)
 }

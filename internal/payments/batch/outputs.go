@@ -58,9 +58,6 @@ func (b *Batch) writeOutputs(ctx context.Context) error {
 	if hasRecords {
 		startWrite(&b.outputs.Receipts, paths.Receipts, func() error { return b.writeReceipts(ctx) })
 	}
-	if len(b.exported) > 0 && group.Wait() == nil {
-		startWrite(&b.outputs.Unpaid, paths.Unpaid, func() error { return b.replaceOwnFile(paths.Unpaid, "unpaid.sha256", b.writeUnpaid) })
-	}
 	return group.Wait()
 }
 

@@ -77,20 +77,16 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 	// The paid rows come first, because the account has certainly held their assets.
 	rows := append(b.selectRows(StatusPaid, StatusPaidEarlier), b.selectRows(StatusConsumed, StatusCanceled)...)
-	if len(rows) == 0 || !b.canCancelRelease4Keys() {
+	if len(rows) == 0 || b.options.IsDryRun {
 		return nil
 	}
 	return b.cancelRelease4Keys(ctx, rows, rows[0].transfer.Asset)
 }
 
-func (b *Batch) canCancelRelease4Keys() bool {
-	return !b.options.IsDryRun && b.journal.legacy == nil
-}
-
 // sendRowsKeepingFunds is sendRows, except that if rows empty a balance, it cancels the paid rows' keys
 // of release 4 before it sends the last row. Nodes admit the cancels of an empty balance at a low rate.
 func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
-	if len(rows) == 0 || len(b.rows) <= maxUnfundedCancelCount || !b.canCancelRelease4Keys() {
+	if len(rows) == 0 || len(b.rows) <= maxUnfundedCancelCount || b.options.IsDryRun {
 		return b.sendRows(ctx, rows)
 	}
 	state, err := b.readAccountState(ctx, rows)
@@ -193,7 +189,7 @@ func (b *Batch) findDoublePayments(ctx context.Context, rows []*Row, paidTwice *
 	return nil
 }
 
-// isExportedID reports whether a migration gave id to a row whose old key it had canceled.
+// isExportedID reports whether the migration of release 5 gave id to a row whose old key it had canceled.
 func isExportedID(id string) bool {
-	return new(protocol.IdempotencyKey).UnmarshalText([]byte(strings.TrimPrefix(id, exportedIDPrefix))) == nil
+	return new(protocol.IdempotencyKey).UnmarshalText([]byte(strings.TrimPrefix(id, "key-"))) == nil
 }

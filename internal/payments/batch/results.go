@@ -4,7 +4,6 @@ import (
 	"encoding/csv"
 	"io"
 	"strconv"
-	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/platform/csvfile"
@@ -13,23 +12,20 @@ import (
 
 const (
 	// resultHeaderPrefix starts the result files of every release. The byte order mark makes spreadsheets read UTF-8.
-	resultHeaderPrefix    = "\uFEFFline,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time"
-	release4ResultColumns = resultHeaderPrefix + ",run,idempotency_key"
-	resultHeader          = release4ResultColumns + "," + idColumnName + "\n"
+	resultHeaderPrefix = "\uFEFFline,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time"
+	resultHeader       = resultHeaderPrefix + ",run,idempotency_key," + idColumnName + "\n"
 )
 
 // RowReport is a row as it was parsed, with its status.
 type RowReport struct {
-	Line int `json:"line"`
-	// ID is empty in a migration.
-	ID        string           `json:"payment_id"`
-	To        protocol.Address `json:"to"`
-	Asset     string           `json:"asset"`
-	Amount    string           `json:"amount"`
-	Reference string           `json:"reference"`
-	Status    string           `json:"status,omitempty"`
-	// Key is zero if a transaction without a key may have paid the row, which no cancel could rule out.
-	Key protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	Line      int                     `json:"line"`
+	ID        string                  `json:"payment_id"`
+	To        protocol.Address        `json:"to"`
+	Asset     string                  `json:"asset"`
+	Amount    string                  `json:"amount"`
+	Reference string                  `json:"reference"`
+	Status    string                  `json:"status,omitempty"`
+	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 }
 
 // ListRows returns the rows in the order of the file.
@@ -48,27 +44,14 @@ func (r *Row) describeContents(asset protocol.Asset) RowReport {
 func (b *Batch) describeRow(row *Row) RowReport {
 	report := row.describeContents(b.options.Format.Assets[row.transfer.Asset])
 	report.Status = row.getStatus().String()
-	if a := row.attempt; a != nil && a.isUnkeyed && a.mayHavePaid() {
-		report.Key = protocol.IdempotencyKey{}
-	}
 	return report
 }
 
 func (b *Batch) writeResults(output io.Writer) error {
-	header := resultHeader
-	if b.journal.legacy != nil {
-		// hasLegacyResults must still recognize the file after a migration.
-		header = release4ResultColumns + "\n"
-	}
-	columnCount := strings.Count(header, ",") + 1
-	return writeTable(output, header, len(b.rows), func(index int) []string { return b.formatResult(&b.rows[index])[:columnCount] })
-}
-
-func writeTable(output io.Writer, header string, rowCount int, formatRow func(index int) []string) error {
-	_, err := io.WriteString(output, header)
+	_, err := io.WriteString(output, resultHeader)
 	table := csv.NewWriter(output)
-	for index := 0; index < rowCount && err == nil; index++ {
-		err = table.Write(formatRow(index))
+	for index := 0; index < len(b.rows) && err == nil; index++ {
+		err = table.Write(b.formatResult(&b.rows[index]))
 	}
 	if err != nil {
 		return err
@@ -78,7 +61,7 @@ func writeTable(output io.Writer, header string, rowCount int, formatRow func(in
 }
 
 func (b *Batch) formatResult(row *Row) []string {
-	var transactionID, height, index, blockTime, run, key string
+	var transactionID, height, index, blockTime, run string
 	result, report := row.getOutcome(), b.describeRow(row)
 	if position := result.position; position.Height != 0 {
 		transactionID, height, index = result.transactionID.String(), strconv.FormatUint(position.Height, 10), strconv.Itoa(int(position.Index))
@@ -88,12 +71,9 @@ func (b *Batch) formatResult(row *Row) []string {
 	} else if row.attempt != nil && row.attempt.mayHavePaid() {
 		transactionID = b.journal.buildBody(row.attempt).ComputeID().String()
 	}
-	if !report.Key.IsZero() {
-		key = report.Key.String()
-	}
 	return []string{
 		strconv.Itoa(report.Line), report.To.String(), csvfile.EscapeText(report.Asset), report.Amount, csvfile.EscapeText(report.Reference),
-		report.Status, csvfile.EscapeText(result.detail), transactionID, height, index, blockTime, run, key, csvfile.EscapeFormulas(report.ID),
+		report.Status, csvfile.EscapeText(result.detail), transactionID, height, index, blockTime, run, report.Key.String(), csvfile.EscapeFormulas(report.ID),
 	}
 }
 

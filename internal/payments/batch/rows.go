@@ -59,7 +59,33 @@ func (r *Row) isClosed() bool { return r.closedKey != nil }
 // ReadRows validates a whole payment file. Its error lists the first invalid rows.
 func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) ([]Row, error) {
 	format.IDColumn = cmp.Or(format.IDColumn, idColumnName)
-	return readRows(input, format, sender, newIDParser())
+	assignKey := newIDParser()
+	var rows []Row
+	var invalid errorList
+	for parsed, err := range csvfile.ReadPayments(input, format) {
+		row := Row{id: parsed.ID, line: parsed.Line, instruction: instruction{
+			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
+		}}
+		if err == nil {
+			if cause := cmp.Or(assignKey(&row), validateRow(row, parsed.From, sender)); cause != nil {
+				err = &csvfile.RowError{Line: row.line, Cause: cause}
+			}
+		}
+		if err != nil {
+			invalid.addError(err)
+		} else {
+			rows = append(rows, row)
+		}
+		if len(rows)+invalid.count > MaxRowCount {
+			return nil, fmt.Errorf("file has more than %d rows: split it", MaxRowCount)
+		}
+	}
+	if invalid.count > 0 {
+		return nil, invalid.joinErrors()
+	} else if len(rows) == 0 {
+		return nil, errors.New("file has no row below its header")
+	}
+	return rows, nil
 }
 
 // newIDParser returns a function that gives each row the key of its ID, which must be new.
@@ -89,35 +115,6 @@ func checkNewIDs(rows []*Row) error {
 		}
 	}
 	return invalid.joinErrors()
-}
-
-func readRows(input io.Reader, format csvfile.Options, sender protocol.Address, assignKey func(*Row) error) ([]Row, error) {
-	var rows []Row
-	var invalid errorList
-	for parsed, err := range csvfile.ReadPayments(input, format) {
-		row := Row{id: parsed.ID, line: parsed.Line, instruction: instruction{
-			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
-		}}
-		if err == nil {
-			if cause := cmp.Or(assignKey(&row), validateRow(row, parsed.From, sender)); cause != nil {
-				err = &csvfile.RowError{Line: row.line, Cause: cause}
-			}
-		}
-		if err != nil {
-			invalid.addError(err)
-		} else {
-			rows = append(rows, row)
-		}
-		if len(rows)+invalid.count > MaxRowCount {
-			return nil, fmt.Errorf("file has more than %d rows: split it", MaxRowCount)
-		}
-	}
-	if invalid.count > 0 {
-		return nil, invalid.joinErrors()
-	} else if len(rows) == 0 {
-		return nil, errors.New("file has no row below its header")
-	}
-	return rows, nil
 }
 
 func validateRow(row Row, from *protocol.Address, sender protocol.Address) error {
