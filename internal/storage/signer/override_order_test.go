@@ -57,15 +57,20 @@ func TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes(t *testing.T) {
 	}
 }
 
+func abandonBlocksAsRelease4(t *testing.T, fs vfs.FS, clearedHeight uint64) {
+	t.Helper()
+	record := storedRecord{Record: Record{IsOverridden: true}, publicKey: testKey.PublicKey(), genesis: testGenesis, clearedFenceHeight: clearedHeight}
+	recordFile, highWater := slotFile{fs: fs, path: recordPath}, markFile{fs: fs, path: markPath}
+	require.NoError(t, errors.Join(recordFile.write(codec.Encode(record)), highWater.open(record.publicKey), highWater.write(mark{publicKey: record.publicKey})))
+}
+
 func TestUpgradeAfterRelease4AbandonedBlocksIsNotFenced(t *testing.T) {
 	// Release 4 takes the cleared height from the record, which a restore may have left behind the mark.
 	for _, clearedHeight := range []uint64{3, 5} {
 		for _, hasVoted := range []bool{false, true} {
 			fs, _ := createWithVolatileMark(t)
 			fs.Kill()
-			record := storedRecord{Record: Record{IsOverridden: true}, publicKey: testKey.PublicKey(), genesis: testGenesis, clearedFenceHeight: clearedHeight}
-			recordFile, highWater := slotFile{fs: fs, path: recordPath}, markFile{fs: fs, path: markPath}
-			require.NoError(t, errors.Join(recordFile.write(codec.Encode(record)), highWater.open(record.publicKey), highWater.write(mark{publicKey: record.publicKey})))
+			abandonBlocksAsRelease4(t, fs, clearedHeight)
 			if hasVoted {
 				signAsRelease4(t, fs, newPrevote(4))
 			}

@@ -27,6 +27,8 @@ type loadedRecord struct {
 	storedRecord
 	binding  fileBinding
 	readFrom vfs.FileOrigin
+	// stepFileStep is the name of the last step file beside the record.
+	stepFileStep protocol.Ballot
 }
 
 func readOrigin(fs vfs.FS, path string, mode vfs.OpenMode) (vfs.FileOrigin, error) {

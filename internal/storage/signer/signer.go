@@ -89,17 +89,13 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 // It also counts as stale while that file is unreadable. Open is for commands: it also searches runtimeRoots for marks of key.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
-	return openDirectory(fs, directory, markPath, "", runtimeRoots, key, genesis)
+	return OpenWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
 }
 
 // OpenWithRuntimeDirectory is Open that keeps a second mark in runtimeDirectory, unless that is empty.
 // The directory should be in memory and outlast the process, so that no disk image includes it.
 // A later Open reads that mark too.
 func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
-	return openDirectory(fs, directory, markPath, runtimeDirectory, nil, key, genesis)
-}
-
-func openDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, searchRoots []string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -112,7 +108,7 @@ func openDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, sear
 		bodies:       bodyStore{fs: fs, directory: directory},
 		recordFile:   slotFile{fs: fs, path: filepath.Join(directory, recordFileName), shouldPreallocate: true},
 		markFile:     markFile{fs: fs, path: markPath},
-		volatileMark: volatileMark{directory: runtimeDirectory, searchRoots: searchRoots, file: markFile{fs: fs}},
+		volatileMark: volatileMark{directory: runtimeDirectory, file: markFile{fs: fs}},
 	}
 	recordErr := s.recoverRecord()
 	if err := errors.Join(recordErr, s.bodies.recoverFiles(s.Record().GetLastBallot().Height)); err != nil {
@@ -140,9 +136,10 @@ func (s *Signer) recoverRecord() error {
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
 	s.volatileMark.open(s.key.PublicKey(), s.genesis, s.bodies.directory)
-	emptyRecord := &loadedRecord{storedRecord: storedRecord{publicKey: s.key.PublicKey()}}
-	rollbackErr := s.volatileMark.detectRollback(*cmp.Or(record, emptyRecord))
-	if step := s.volatileMark.file.step; rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
+	checked := *cmp.Or(record, &loadedRecord{storedRecord: storedRecord{publicKey: s.key.PublicKey()}})
+	checked.stepFileStep = s.stepFile.step
+	step, rollbackErr := s.volatileMark.detectRollback(checked)
+	if rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
 		// A start after a reboot reads only the mark file.
 		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
 			return fmt.Errorf("store high-water mark: %w", err)
@@ -200,7 +197,7 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	}
 	origin := markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight}
 	if record.IsStale {
-		// A later time would make the marks of other runtime directories look retired.
+		// A stale record writes no mark, so the mark keeps the identity of its writer.
 		origin.birthTimeNs = cmp.Or(s.volatileMark.origin.birthTimeNs, origin.birthTimeNs)
 	}
 	s.volatileMark.writeOrigin(origin)
@@ -209,6 +206,7 @@ func (s *Signer) storeRecord(record storedRecord) error {
 		if err := s.writeMark(record.getHighestStep()); err != nil {
 			return err
 		}
+		s.volatileMark.supersedeOthers()
 	}
 	s.record.Store(&record)
 	return nil
@@ -347,7 +345,7 @@ func (s *Signer) storeOverride(record storedRecord, discardsVotes bool) error {
 	if err := s.storeRecord(record); err != nil {
 		return err
 	}
-	return s.volatileMark.lowerForOverride(loadedRecord{storedRecord: s.getRecordOrZero(), binding: s.recordFile.binding}, discardsVotes)
+	return s.volatileMark.applyOverride(s.getRecordOrZero(), discardsVotes)
 }
 
 // WasOverridden reports whether the record has ever been overridden, even if Record.IsOverridden has ended.
@@ -365,8 +363,8 @@ func (s *Signer) DiscardVotes() error {
 	if err := s.bodies.discardBlocks(); err != nil {
 		return fmt.Errorf("discard block bodies: %w", err)
 	}
-	// If the record was lost, only the volatile mark has the height that precedesOverride needs.
-	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.file.step.Height, minClearedFenceHeight)
+	// If the record was lost, only a volatile mark has the abandoned height.
+	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.getHighestHeight(), minClearedFenceHeight)
 	return s.storeOverride(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight}, true)
 }
 

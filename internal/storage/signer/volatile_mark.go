@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
@@ -21,23 +22,26 @@ const (
 	maxRuntimeDirectoryDepth = 4
 )
 
-// runtimeRoots are the directories in which a command searches for marks. systemd creates every RuntimeDirectory below /run.
+// runtimeRoots are the directories that are searched for marks. systemd creates every RuntimeDirectory below /run.
 var runtimeRoots = []string{"/run", "/dev/shm"}
 
 // volatileMark is a copy of the mark that lasts until a reboot. It shows that a volume was rolled back
 // together with its mark file. It only adds evidence, so none of its errors stops a vote.
 type volatileMark struct {
-	// directory is empty in a command, which writes the mark of the node only in lowerForOverride.
+	// directory is empty in a command, which writes the mark of the node only in applyOverride.
 	directory string
-	// searchRoots is empty in a node.
-	searchRoots []string
-	file        markFile
-	origin      markOrigin
+	file      markFile
+	origin    markOrigin
+	// others holds the marks below runtimeRoots, except that of a node's own directory.
+	others []*volatileMark
+	// superseded holds the marks that do not apply to this disk.
+	superseded *supersededMarks
 }
 
 // markOrigin describes the record that the writer of a volatileMark stored last.
 type markOrigin struct {
-	// birthTimeNs is that of the record's file, or 0 if it is unknown. A stale record does not replace it.
+	// birthTimeNs is that of the record's file, or 0 if it is unknown. A stale record does not replace it. It identifies
+	// the writer and orders nothing, because it is wall-clock time, which can step back.
 	birthTimeNs        uint64
 	clearedFenceHeight uint64
 }
@@ -56,6 +60,16 @@ func (m *volatileMark) open(key protocol.PublicKey, genesis protocol.Hash, signe
 		_ = m.file.load(key)
 	}
 	m.loadOrigin()
+	m.superseded = loadSupersededMarks(m.file.fs, signerDirectory)
+	for _, root := range runtimeRoots {
+		for _, path := range findFiles(m.file.fs, root, name, maxRuntimeDirectoryDepth) {
+			other := &volatileMark{file: markFile{fs: m.file.fs, path: path}, superseded: m.superseded}
+			_ = other.file.load(key)
+			if other.loadOrigin(); path != m.file.path {
+				m.others = append(m.others, other)
+			}
+		}
+	}
 }
 
 func (m *volatileMark) loadOrigin() {
@@ -72,9 +86,20 @@ func (m *volatileMark) writeOrigin(origin markOrigin) {
 	}
 }
 
+// supersedeOthers lets the mark of a node replace those of its earlier runtime directories, which it never lowers.
+// It must follow the write of a record that is not stale.
+func (m *volatileMark) supersedeOthers() {
+	if m.directory != "" && len(m.others) > 0 {
+		_ = m.superseded.addMarks(m.others...) // After an error, commands still apply those marks.
+		m.others = nil
+	}
+}
+
 // checkRecord returns ErrRestored if record is behind the mark. It first lowers a mark that precedes an override, unless record is stale.
 func (m *volatileMark) checkRecord(record loadedRecord) error {
 	if m.precedesOverride(record) {
+		// The next write of the record erases the traces of release 4, and a command cannot lower the mark here.
+		_ = m.superseded.addMarks(m)
 		if !record.IsStale {
 			m.write(mark{record.publicKey, record.getHighestStep()})
 		}
@@ -83,55 +108,69 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 	return record.checkReaches(m.file.step, m.file.path)
 }
 
-// detectRollback is checkRecord for this mark and for those below searchRoots, because an image may
-// name no runtime directory, or an earlier one. The highest mark that is ahead of record replaces m.
-func (m *volatileMark) detectRollback(record loadedRecord) error {
-	rollbackErr, highest := m.checkRecord(record), m
-	for _, root := range m.searchRoots {
-		for _, path := range findFiles(m.file.fs, root, filepath.Base(m.file.path), maxRuntimeDirectoryDepth) {
-			other := volatileMark{file: markFile{fs: m.file.fs, path: path}}
-			_ = other.file.load(record.publicKey)
-			if other.loadOrigin(); m.file.step.Height > 0 && other.origin.birthTimeNs != 0 && other.origin.birthTimeNs < m.origin.birthTimeNs {
-				continue // The node has voted with m since, and lowers no other mark.
-			}
-			if err := other.checkRecord(record); err != nil && (rollbackErr == nil || highest.file.step.CompareStep(other.file.step) < 0) {
-				rollbackErr, highest = err, &other
-			}
+// detectRollback is checkRecord. A command also checks the other marks, because an image may name no runtime
+// directory, or an earlier one. It returns the highest step that is ahead of record.
+func (m *volatileMark) detectRollback(record loadedRecord) (highest protocol.Ballot, rollbackErr error) {
+	marks := []*volatileMark{m}
+	if m.directory == "" {
+		marks = append(marks, m.others...)
+	}
+	for _, checked := range marks {
+		if err := checked.checkRecord(record); err != nil && highest.CompareStep(checked.file.step) < 0 {
+			highest, rollbackErr = checked.file.step, err
 		}
 	}
-	if rollbackErr != nil {
-		m.file.path, m.file.step, m.origin = highest.file.path, highest.file.step, highest.origin
-	}
-	return rollbackErr
+	return highest, rollbackErr
 }
 
-// lowerForOverride lowers the mark to record, which was just overridden, if the node could not tell that the
-// override followed the mark, as on a file system without birth times. Otherwise the mark still protects other
-// disks until the node starts. If discardsVotes, the signed heights are abandoned, so it always tries.
-func (m *volatileMark) lowerForOverride(record loadedRecord, discardsVotes bool) error {
-	if record.checkReaches(m.file.step, m.file.path) == nil || (!discardsVotes && m.precedesOverride(record)) {
-		return nil
+// getHighestHeight returns the highest height in any mark.
+func (m *volatileMark) getHighestHeight() uint64 {
+	height := m.file.step.Height
+	for _, other := range m.others {
+		height = max(height, other.file.step.Height)
 	}
+	return height
+}
+
+// applyOverride keeps the marks from fencing record, which was just overridden. It supersedes them on this disk
+// alone, so they still protect other disks until the node starts. It lowers those that cannot be identified, as
+// on a file system without birth times. If discardsVotes, the signed heights are abandoned, so it lowers all.
+func (m *volatileMark) applyOverride(record storedRecord, discardsVotes bool) (err error) {
+	marks := slices.DeleteFunc(append([]*volatileMark{m}, m.others...), func(candidate *volatileMark) bool {
+		return record.checkReaches(candidate.file.step, candidate.file.path) == nil
+	})
+	if err := m.superseded.addMarks(marks...); err != nil {
+		return err
+	}
+	for _, ahead := range marks {
+		isSuperseded := m.superseded.containsMark(ahead)
+		if isSuperseded && !discardsVotes {
+			continue
+		}
+		if lowerErr := ahead.lowerTo(record); lowerErr != nil && !isSuperseded {
+			err = errors.Join(err, fmt.Errorf("the mark %s is at height %d and would fence the validator again; delete it before the node starts: %w",
+				ahead.file.path, ahead.file.step.Height, lowerErr))
+		}
+	}
+	return err
+}
+
+func (m *volatileMark) lowerTo(record storedRecord) error {
 	file, err := m.file.fs.Open(m.file.path, vfs.ReadWrite)
-	if err == nil {
-		writable := markFile{file: file}
-		err = errors.Join(writable.write(mark{record.publicKey, record.getHighestStep()}), writable.close())
+	if err != nil {
+		return err
 	}
-	if err != nil && !m.precedesOverride(record) {
-		return fmt.Errorf("the mark %s is at height %d and would fence the validator again; delete it before the node starts: %w", m.file.path, m.file.step.Height, err)
-	}
-	return nil
+	writable := markFile{file: file}
+	return errors.Join(writable.write(mark{record.publicKey, record.getHighestStep()}), writable.close())
 }
 
-// precedesOverride reports whether a command has overridden record since the node wrote the mark.
-// Every process moves the record to a new file, so that of an image is not newer than the origin.
+// precedesOverride reports whether the disk of record has been overridden since the node last wrote the mark.
 func (m *volatileMark) precedesOverride(record loadedRecord) bool {
-	// A copy is in a new file, but its binding names the original. Releases before 4 store no binding.
-	birthTimeNs := record.binding.record.BirthTimeNs
-	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 {
-		return false
+	if m.superseded.containsMark(m) {
+		return true
 	}
-	// A vote of an earlier release clears IsOverridden, but keeps clearedFenceHeight.
-	return birthTimeNs > m.origin.birthTimeNs &&
-		(record.IsOverridden || (record.clearedFenceHeight != 0 && record.clearedFenceHeight != m.origin.clearedFenceHeight))
+	// Release 4 supersedes no mark. It leaves the step file unchanged, so a name that equals the mark shows that this
+	// disk signed the mark's last vote. Its votes clear IsOverridden, but keep the fence that its override cleared.
+	isFromRelease4 := record.binding.record != vfs.FileIdentity{} && record.binding.stepFile == vfs.FileIdentity{}
+	return isFromRelease4 && record.stepFileStep == m.file.step && record.clearedFenceHeight > m.origin.clearedFenceHeight
 }

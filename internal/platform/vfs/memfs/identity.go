@@ -1,6 +1,7 @@
 package memfs
 
 import (
+	"math"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/vfs"
@@ -15,7 +16,8 @@ func (f *file) GetOrigin() (origin vfs.FileOrigin, err error) {
 			f.inode.number = lastInodeNumber.Add(1)
 		}
 		origin.Inode, origin.HasPreallocation = f.inode.number, f.inode.hasPreallocation
-		origin.BirthTimeNs = f.inode.number // The numbers ascend like birth times.
+		// Birth times are wall-clock times, which can step back. These always do, so code that orders them fails its tests.
+		origin.BirthTimeNs = math.MaxInt64 - f.inode.number
 		return nil
 	})
 	return origin, err
