@@ -20,6 +20,7 @@ func printDevnetReport(command *cobra.Command, report *devnet.Report, path strin
 		for _, violation := range report.Violations[:min(len(report.Violations), maxPrintedViolations)] {
 			fmt.Fprintf(w, "VIOLATION %s: %s\n", violation.Kind, violation.Message)
 		}
+		writePhaseTable(w, report.Phases)
 		fmt.Fprintf(w, "\nreport\t%s\nseed\t%d\nviolations\t%d\n", path, report.Seed, len(report.Violations))
 		writeValidatorFigures(w, report.Validators)
 		writeRestartFigures(w, report.Validators)
@@ -91,11 +92,6 @@ func writeLatencyFigures(w io.Writer, summary loadgen.Summary) {
 	}
 	if light := summary.LightClient; light.Count > 0 {
 		fmt.Fprintf(w, "light client\t%d lines, p50 %v, p99 %v\n", light.Count, light.P50, light.P99)
-	}
-	if len(summary.Phases) > 1 {
-		for _, phase := range summary.Phases {
-			fmt.Fprintf(w, "%s\t%.0f tx/s offered, p99 %v\n", phase.Name, phase.Rate, phase.Latency.P99)
-		}
 	}
 	fmt.Fprintf(w, "latency p50\t%v\nlatency p99.9\t%v\nlatency p99\t%v\n", summary.Latency.P50, summary.Latency.P999, summary.Latency.P99)
 }

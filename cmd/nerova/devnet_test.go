@@ -22,6 +22,9 @@ func TestDevnetRunNamesTheInvalidFlag(t *testing.T) {
 		"--reference-share 2":                  "reference share is 2",
 		"--resign-share 0.1":                   "need a keyed share above 0",
 		"--restart-only":                       "--restart-only has no effect without --rolling-upgrade",
+		"--steps 100:1s --rate 5":              "--rate has no effect with --steps",
+		"--steps 100:1s,200":                   `step 2 is "200", expected a rate and a positive duration`,
+		"--steps NaN:1s":                       `rate of phase "step 1" is NaN`,
 		"--trace t --rate 5":                   "--rate has no effect with --trace",
 		"--scenario s --validators 5":          "--validators has no effect with --scenario",
 		"--start-time 1":                       "--start-time has no effect without --hosts",
@@ -54,6 +57,18 @@ func TestDevnetGenerateWritesBurstsAndARollingUpgrade(t *testing.T) {
 		{Name: "steady 3", DurationMs: 90_000, Rate: 3},
 	}, trace.Phases)
 	require.Equal(t, exitUsage, runCommandLine(t.Context(), arguments, io.Discard, io.Discard), "existing files must not be replaced")
+}
+
+func TestDevnetGenerateWritesSteps(t *testing.T) {
+	directory := t.TempDir()
+	arguments := []string{"devnet", "generate", "--output-directory", directory, "--steps", "100:2s, 0:500ms, 1e3:1s"}
+	require.Equal(t, exitSuccess, runCommandLine(t.Context(), arguments, io.Discard, t.Output()))
+	trace, err := loadgen.OpenTrace(filepath.Join(directory, "trace.jsonl"))
+	require.NoError(t, err)
+	require.Equal(t, []loadgen.Phase{
+		{Name: "step 1", DurationMs: 2000, Rate: 100}, {Name: "step 2", DurationMs: 500}, {Name: "step 3", DurationMs: 1000, Rate: 1000},
+	}, trace.Phases)
+	require.InDelta(t, 1200, trace.OperationCount, 250)
 }
 
 func TestDevnetRestartOnlyKeepsTheScheduleOfTheUpgrade(t *testing.T) {

@@ -25,6 +25,7 @@ func addOpeningBalanceFlags(flags *pflag.FlagSet, header *loadgen.TraceHeader, a
 type workloadFlags struct {
 	generatorFlags *pflag.FlagSet
 	path           string
+	steps          string
 	workload       loadgen.Workload
 	schedule       loadgen.BurstSchedule
 }
@@ -38,6 +39,7 @@ func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags.Uint16Var(&f.schedule.BurstCount, "bursts", 0, "number of bursts, each in the middle of an equal part of the trace")
 	flags.Float64Var(&f.schedule.BurstRate, "burst-rate", 10_000, "transactions per second in a burst")
 	flags.DurationVar(&f.schedule.BurstDuration, "burst-duration", 10*time.Second, "length of a burst")
+	flags.StringVar(&f.steps, "steps", "", "phases of constant rate, such as 10000:30s,45000:1m, in place of the five flags above")
 	flags.Float64Var(&workload.AccountSkew, "account-skew", 1, "Zipf exponent over senders and receivers; 0 is uniform")
 	flags.Float64Var(&workload.NodeSkew, "node-skew", 0.5, "Zipf exponent over the nodes that clients try first")
 	flags.BoolVar(&workload.IsSingleNode, "single-node", false, "send everything to validator 0 first")
@@ -63,11 +65,22 @@ func (f *workloadFlags) openTrace() (*loadgen.Trace, error) {
 	return loadgen.OpenTrace(f.path)
 }
 
-func (f *workloadFlags) generateTrace(nodeCount int, seed uint64) (*loadgen.Trace, error) {
+func (f *workloadFlags) listPhases() ([]loadgen.Phase, error) {
+	if f.generatorFlags.Changed("steps") {
+		phases, err := loadgen.ParseSteps(f.steps)
+		if err != nil {
+			return nil, newUsageError("--steps: %w", err)
+		}
+		return phases, rejectFlags(f.generatorFlags, "with --steps", "duration", "rate", "bursts", "burst-rate", "burst-duration")
+	}
 	if f.schedule.Duration <= 0 || f.schedule.BurstDuration <= 0 || f.schedule.BurstDuration*time.Duration(f.schedule.BurstCount) > f.schedule.Duration {
 		return nil, newUsageError("--duration is %v, expected a positive value that covers %d bursts of %v", f.schedule.Duration, f.schedule.BurstCount, f.schedule.BurstDuration)
 	}
-	f.workload.Seed, f.workload.NodeCount, f.workload.Phases = seed, nodeCount, f.schedule.ListPhases()
+	return f.schedule.ListPhases(), nil
+}
+
+func (f *workloadFlags) generateTrace(nodeCount int, seed uint64) (*loadgen.Trace, error) {
+	f.workload.Seed, f.workload.NodeCount = seed, nodeCount
 	trace, err := loadgen.GenerateTrace(f.workload)
 	if err != nil {
 		return nil, newUsageError("%w", err)
@@ -78,12 +91,17 @@ func (f *workloadFlags) generateTrace(nodeCount int, seed uint64) (*loadgen.Trac
 // buildRunInputs resolves the two in the order of their dependence: a generated
 // trace needs the number of validators, and a rolling upgrade needs the duration.
 func buildRunInputs(workload *workloadFlags, events *scenarioFlags, seed uint64) (trace *loadgen.Trace, plan *scenario.Scenario, err error) {
-	duration := workload.schedule.Duration
+	var duration time.Duration
 	if workload.path != "" {
 		if trace, err = workload.openTrace(); err != nil {
 			return nil, nil, err
 		}
 		duration = time.Duration(trace.DurationMs) * time.Millisecond
+	} else if workload.workload.Phases, err = workload.listPhases(); err != nil {
+		return nil, nil, err
+	}
+	for _, phase := range workload.workload.Phases {
+		duration += time.Duration(phase.DurationMs) * time.Millisecond
 	}
 	if plan, err = events.buildScenario(duration, seed); err != nil {
 		return nil, nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/operations/adminsocket"
 )
 
 // serveAdministration serves profiles, metrics, backup and repair on admin.sock,
@@ -25,7 +26,7 @@ func serveAdministration(options node.Options, running service, metrics http.Han
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() {
-		listener, err := listenOnSocket(options.Home)
+		listener, err := adminsocket.Listen(options.Home)
 		if err == nil {
 			err = server.Serve(listener)
 		}

@@ -8,6 +8,7 @@ package checker
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,10 @@ type BlockSummary struct {
 // HistorySummary is the result of a Checker.
 type HistorySummary struct {
 	Violations Violations `json:"violations"`
+	// ShardCount is the number of histories in the run.
+	ShardCount int `json:"shard_count"`
+	// UnreadBlocks is indexed by height. It is empty if the Checker read every block that a client saw.
+	UnreadBlocks map[uint64]*UnreadBlock `json:"unread_blocks,omitempty"`
 	// Blocks and ModelDigests are indexed by height. ModelDigests is empty without the model.
 	Blocks       []BlockSummary `json:"blocks"`
 	ModelDigests []model.Digest `json:"model_digests,omitempty"`
@@ -87,6 +92,7 @@ func NewChecker(config Config) (*Checker, error) {
 		config: config, signatures: sigverify.New(), executions: newExecutionIndex(),
 		readiness: newReadinessTally(config.Genesis.Parameters),
 	}
+	c.summary.ShardCount = config.ShardCount
 	c.summary.Blocks = []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}
 	c.headers = newHeaderVerifier("chain", checkpoint, &c.summary.Violations)
 	if config.BalancesPath != "" {
@@ -100,6 +106,16 @@ func NewChecker(config Config) (*Checker, error) {
 
 // Height returns the height of the last added block.
 func (c *Checker) Height() uint64 { return c.headers.last.Height }
+
+// LastClientHeight returns the height of the last added block with a client transaction, or 0.
+func (c *Checker) LastClientHeight() uint64 {
+	for _, block := range slices.Backward(c.summary.Blocks) {
+		if block.ClientCount > 0 {
+			return block.Height
+		}
+	}
+	return 0
+}
 
 // AddBlock checks the block at Height()+1.
 func (c *Checker) AddBlock(record *blocklog.Record) {

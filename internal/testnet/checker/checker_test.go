@@ -18,7 +18,7 @@ func TestCorrectRunPasses(t *testing.T) {
 	verdict := f.evaluateRun()
 	require.Equal(t, Violations{}, verdict.Violations)
 	require.Len(t, verdict.Blocks, lastHeight)
-	require.Equal(t, BlockReport{Height: lastHeight, AtMs: lastHeight*1000 + 100, ProtocolVersion: 3, TransactionCount: 3}, verdict.Blocks[lastHeight-1])
+	require.Equal(t, BlockReport{Height: lastHeight, AtMs: lastHeight*1000 + 100, ProtocolVersion: 3, TransactionCount: 3, ClientCount: 3}, verdict.Blocks[lastHeight-1])
 	expected := Counts{Nodes: validatorCount, HistoryLines: 3*lastHeight + 1, Reads: 2 * lastHeight, StateHeight: lastHeight}
 	for _, record := range f.records {
 		expected.Transactions += uint64(len(record.Transactions))
@@ -144,7 +144,30 @@ var corruptions = map[string]struct {
 	"wrong supply":                 {[]Kind{KindWrongBalance}, func(f *fixture) { f.flipStateBit(protocol.ComputeSupplyKey(0), 15) }},
 	"missing node summary":         {[]Kind{KindIncompleteCheck}, func(f *fixture) { f.editRun = func(run *Run) { run.Nodes = run.Nodes[1:] } }},
 	"missing timeline":             {[]Kind{KindIncompleteCheck}, func(f *fixture) { f.timeline.Observations = nil }},
-	"missing client machine": {[]Kind{KindIncompleteCheck, KindUnsentTransaction}, func(f *fixture) {
+	"one machine's download fails": {[]Kind{KindIncompleteCheck}, func(f *fixture) { f.readHeights = map[int]uint64{1: 12} }},
+	"every download fails":         {[]Kind{KindIncompleteCheck}, func(f *fixture) { f.readHeights = map[int]uint64{0: 12, 1: 20} }},
+	"unread block that no client saw": {[]Kind{KindIncompleteCheck}, func(f *fixture) {
+		f.readHeights = map[int]uint64{1: lastHeight - 1}
+		for index, record := range f.history {
+			if record.Height == lastHeight {
+				refuseRecord(&f.history[index], protocol.RefusalOverloaded)
+				f.history[index].IsResubmitted = true
+			}
+		}
+	}},
+	"receipt from another block than the unread one": {[]Kind{KindIncompleteCheck, KindFork}, func(f *fixture) {
+		f.readHeights = map[int]uint64{1: lastHeight - 1}
+		for index, record := range f.history {
+			if record.Height == lastHeight && record.Line%2 == 1 {
+				f.history[index].BlockHash[0] ^= 1
+			}
+		}
+	}},
+	"last block only on a missing disk": {[]Kind{KindIncompleteCheck}, func(f *fixture) {
+		f.truncateChain()
+		f.editRun = func(run *Run) { run.Nodes = []*NodeSummary{{Index: 0, Height: lastHeight - 1}} }
+	}},
+	"missing client machine": {[]Kind{KindIncompleteCheck}, func(f *fixture) {
 		f.editRun = func(run *Run) { run.Histories = run.Histories[:1] }
 	}},
 }

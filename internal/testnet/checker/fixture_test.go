@@ -47,6 +47,8 @@ type fixture struct {
 	history  []loadgen.HistoryRecord
 	reads    loadgen.Reads
 	timeline Timeline
+	// readHeights limits the blocks that a client machine, given by its index, has read.
+	readHeights map[int]uint64
 	// editRun changes the summaries before they are evaluated.
 	editRun func(*Run)
 }
@@ -236,7 +238,9 @@ func (f *fixture) evaluateRun() *Verdict {
 	for machineIndex := range machineCount {
 		checker, reads := f.newChecker(machineIndex, machineCount)
 		for _, record := range f.records[1:] {
-			checker.AddBlock(record)
+			if limit, isLimited := f.readHeights[machineIndex]; !isLimited || record.Header.Height <= limit {
+				checker.AddBlock(record)
+			}
 		}
 		summary, err := checker.CheckHistory(f.writeHistory(machineIndex, machineCount), reads)
 		require.NoError(f, err)
@@ -250,6 +254,7 @@ func (f *fixture) evaluateRun() *Verdict {
 	for index := range validatorCount {
 		run.Nodes = append(run.Nodes, &NodeSummary{
 			Index: index, Height: last.Height, Headers: []HeaderSummary{last}, StateHeight: last.Height, StateDigest: &digest,
+			LastClientHeight: last.Height,
 		})
 	}
 	f.editRun(&run)

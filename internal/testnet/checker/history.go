@@ -49,6 +49,8 @@ func (c *Checker) checkReceipt(record *loadgen.HistoryRecord, executed *executio
 	c.observeBlock(loadgen.BlockRead{AtMs: record.DoneMs, Height: record.Height, Hash: record.BlockHash})
 	code := cmp.Or(record.Code, string(record.Outcome))
 	switch {
+	case executed == nil && record.Height > c.Height():
+		c.summary.UnreadBlocks[record.Height].ReceiptCount++
 	case executed == nil:
 		violations.addf(KindLostTransaction, "line %d was acknowledged at height %d, but transaction %s is in no block",
 			record.Line, record.Height, record.ID)
@@ -112,18 +114,22 @@ func (c *Checker) checkReads(reads loadgen.Reads) {
 	}
 }
 
-// observeBlock records that a client saw a block, and reports whether it is in the chain.
+// observeBlock records that a client saw a block, and reports whether it is in the chain that the Checker read.
 func (c *Checker) observeBlock(read loadgen.BlockRead) bool {
 	if read.Height > c.Height() {
-		c.summary.Violations.addf(KindLostBlock, "a client saw height %d at %d ms, but the chain ends at height %d", read.Height, read.AtMs, c.Height())
+		c.recordUnreadBlock(read)
 		return false
 	}
-	block := &c.summary.Blocks[read.Height]
-	if read.Hash != block.Hash {
-		c.summary.Violations.addf(KindFork, "a client saw block %s at height %d, but the chain has %s", read.Hash, read.Height, block.Hash)
+	return c.summary.Blocks[read.Height].compareRead(read, &c.summary.Violations)
+}
+
+// compareRead records an observation of the block's height, and reports whether it is of this block.
+func (b *BlockSummary) compareRead(read loadgen.BlockRead, violations *Violations) bool {
+	if read.Hash != b.Hash {
+		violations.addf(KindFork, "a client saw block %s at height %d, but the chain has %s", read.Hash, read.Height, b.Hash)
 		return false
 	}
-	block.recordObservation(read.AtMs)
+	b.recordObservation(read.AtMs)
 	return true
 }
 

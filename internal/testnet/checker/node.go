@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ type NodeSummary struct {
 	Index      int        `json:"index"`
 	Height     uint64     `json:"height"`
 	Violations Violations `json:"violations"`
+	// LastClientHeight is the highest stored height with a client transaction, or 0.
+	LastClientHeight uint64 `json:"last_client_height,omitempty"`
 	// Headers are consecutive and end at Height.
 	Headers     []HeaderSummary `json:"headers"`
 	StateHeight uint64          `json:"state_height"`
@@ -171,8 +174,22 @@ func (n nodeInspector) verifyLog(stateRoot *protocol.Hash) error {
 		if n.Height > 0 && n.StateHeight > n.Height {
 			n.Violations.addf(KindLostBlock, "%s has state of height %d, but its log ends at height %d", n.name, n.StateHeight, n.Height)
 		}
-		return log.VerifyChecksums()
+		return errors.Join(n.findLastClientHeight(log), log.VerifyChecksums())
 	})
+}
+
+func (n nodeInspector) findLastClientHeight(log *blocklog.Log) error {
+	for height := log.Height(); height >= max(log.EarliestHeight(), 1); height-- {
+		record, err := log.ReadRecord(height)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(record.Transactions, func(t *protocol.Transaction) bool { return !isValidatorOperation(t) }) {
+			n.LastClientHeight = height
+			break
+		}
+	}
+	return nil
 }
 
 func (n nodeInspector) compareStateRoot(header protocol.Header, stateRoot *protocol.Hash) {

@@ -93,6 +93,7 @@ func TestShortWipedAndSnapshotNodesPass(t *testing.T) {
 			run.Nodes[index] = SummarizeNode(NodeInput{Index: index, Home: home, Genesis: f.genesis, ScanState: true, FromHeight: finalHeight})
 		}
 		require.Len(t, run.Nodes[3].Headers, 1)
+		require.EqualValues(t, lastHeight, run.Nodes[3].LastClientHeight)
 	}
 	verdict := f.evaluateRun()
 	require.Empty(t, verdict.Violations)

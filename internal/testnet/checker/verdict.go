@@ -31,6 +31,8 @@ type BlockReport struct {
 	Round            uint32           `json:"round"`
 	ProtocolVersion  protocol.Version `json:"protocol_version"`
 	TransactionCount uint32           `json:"transaction_count"`
+	// ClientCount omits the validators' own transactions.
+	ClientCount uint32 `json:"client_count"`
 }
 
 // Counts states how much was checked, so that a pass on no evidence is visible.
@@ -41,6 +43,7 @@ type Counts struct {
 	// Transactions counts those that were matched against every history and the model.
 	Transactions uint64 `json:"transactions"`
 	// UncheckedTransactions were committed after a client machine stopped reading the chain.
+	// Unless all of them are the validators' own, the check is incomplete.
 	UncheckedTransactions uint64 `json:"unchecked_transactions"`
 	// StateHeight is the highest height at which a whole state equaled the model.
 	StateHeight uint64 `json:"state_height"`
@@ -63,9 +66,8 @@ type evaluation struct {
 	// chain and digests are indexed by height.
 	chain   []BlockSummary
 	digests []model.Digest
-	// commonHeight is the highest height that every history was compared with.
-	commonHeight int
-	paidLines    lineSet
+	coverage
+	paidLines lineSet
 }
 
 // EvaluateRun combines the summaries of all machines. Missing evidence is a violation.
@@ -73,20 +75,26 @@ func EvaluateRun(run Run) *Verdict {
 	checkpoint := run.Genesis.Checkpoint()
 	e := &evaluation{
 		Verdict: Verdict{Violations: Violations{}, Blocks: []BlockReport{}, Checked: Counts{Nodes: len(run.Nodes)}},
-		chain:   []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}, commonHeight: math.MaxInt,
+		chain:   []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}, coverage: coverage{commonHeight: math.MaxInt},
 	}
 	for index, history := range run.Histories {
-		e.mergeHistory(fmt.Sprintf("client machine %d", index), history)
+		e.mergeHistory(describeClientMachine(index), history)
 	}
-	e.mergeNodes(run.Nodes)
 	e.checkCoverage(run)
+	e.mergeNodes(run.Nodes)
+	for index, history := range run.Histories {
+		e.checkUnreadBlocks(describeClientMachine(index), history)
+	}
 	e.checkTransactionCounts()
 	e.checkProcesses(run.Timeline.Observations)
 	commits := estimateCommitTimes(e.chain, run.StartTime.UnixMilli())
+	run.Timeline = e.limitTimeline(run.Timeline, commits)
 	e.Violations.merge(checkLiveness(run.Timeline, newPowerTable(checkpoint.NextValidators, run.AddedValidators...), e.chain, commits)...)
 	e.reportBlocks(commits, run.Timeline.EndMs)
 	return &e.Verdict
 }
+
+func describeClientMachine(index int) string { return fmt.Sprintf("client machine %d", index) }
 
 // mergeHeader extends the chain or compares header with it. It returns the
 // chain's block, or nil if header is not that block.
@@ -134,16 +142,14 @@ func (e *evaluation) mergeHistory(source string, history *HistorySummary) {
 }
 
 func (e *evaluation) mergeNodes(nodes []*NodeSummary) {
-	var storedHeight uint64
 	for _, node := range nodes {
 		e.Violations.merge(node.Violations...)
-		storedHeight = max(storedHeight, node.Height)
 		for _, header := range node.Headers {
 			e.mergeHeader(describeNode(node.Index), header)
 		}
 	}
-	if readHeight := uint64(len(e.chain) - 1); storedHeight < readHeight {
-		e.Violations.addf(KindLostBlock, "clients read height %d, but no validator stores more than height %d", readHeight, storedHeight)
+	if readHeight := uint64(len(e.chain) - 1); e.isLost(readHeight) {
+		e.Violations.addf(KindLostBlock, "clients read height %d, but no validator stores more than height %d", readHeight, e.storedHeight)
 	}
 	for _, node := range nodes {
 		if node.StateDigest != nil && len(e.digests) > 0 && node.StateHeight < uint64(len(e.chain)) {
@@ -156,25 +162,15 @@ func (e *evaluation) mergeNodes(nodes []*NodeSummary) {
 // model's last height must match only if the blocks in between are empty.
 func (e *evaluation) compareState(node *NodeSummary) {
 	modelHeight := min(node.StateHeight, uint64(len(e.digests)-1))
-	if *node.StateDigest == e.digests[modelHeight] {
+	switch {
+	case *node.StateDigest == e.digests[modelHeight]:
 		e.Checked.StateHeight = max(e.Checked.StateHeight, node.StateHeight)
-	} else if !slices.ContainsFunc(e.chain[modelHeight+1:node.StateHeight+1], func(b BlockSummary) bool { return b.TransactionCount > 0 }) {
+	case !slices.ContainsFunc(e.chain[modelHeight+1:node.StateHeight+1], func(b BlockSummary) bool { return b.TransactionCount > 0 }):
 		e.Violations.addf(KindWrongBalance, "%s: balances, cumulative debits, supplies or key ranges at height %d differ from the model's",
 			describeNode(node.Index), node.StateHeight)
-	}
-}
-
-func (e *evaluation) checkCoverage(run Run) {
-	if len(e.digests) == 0 {
-		e.Violations.addf(KindIncompleteCheck, "none of the %d history summaries ran the ledger model", len(run.Histories))
-	}
-	for index := range run.Genesis.Validators {
-		if !slices.ContainsFunc(run.Nodes, func(node *NodeSummary) bool { return node.Index == index }) {
-			e.Violations.addf(KindIncompleteCheck, "%s has no summary", describeNode(index))
-		}
-		if !slices.ContainsFunc(run.Timeline.Observations, func(o Observation) bool { return o.Validator == index }) {
-			e.Violations.addf(KindIncompleteCheck, "%s is not in the timeline", describeNode(index))
-		}
+	default:
+		e.Violations.addf(KindIncompleteCheck, "%s has state of height %d, but the model read the chain only to height %d",
+			describeNode(node.Index), node.StateHeight, modelHeight)
 	}
 }
 
@@ -185,7 +181,7 @@ func (e *evaluation) checkTransactionCounts() {
 			continue
 		}
 		e.Checked.Transactions += uint64(block.TransactionCount)
-		if block.SentCount != block.ClientCount {
+		if e.hasAllHistories && block.SentCount != block.ClientCount {
 			e.Violations.addf(KindUnsentTransaction, "height %d has %d client transactions, but the histories list %d",
 				height, block.ClientCount, block.SentCount)
 		}
@@ -211,7 +207,7 @@ func (e *evaluation) reportBlocks(commits commitTimes, endMs int64) {
 	var previousNonEmptyHeight uint64
 	for _, block := range e.chain[1:] {
 		atMs := commits[block.Height]
-		e.Blocks = append(e.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount})
+		e.Blocks = append(e.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount, block.ClientCount})
 		e.LongestGapMs = max(e.LongestGapMs, min(atMs, endMs)-previousMs)
 		previousMs = max(atMs, 0)
 		if block.ClientCount > 0 {

@@ -66,8 +66,8 @@ const (
 	KindCrash Kind = "crash"
 	// KindUnreadableData means that a block log, state store or report is damaged.
 	KindUnreadableData Kind = "unreadable_data"
-	// KindIncompleteCheck means that a node's summary or timeline, a range of blocks, a signature
-	// shard or the model is missing.
+	// KindIncompleteCheck means that a node's summary or timeline, a history, a signature shard or
+	// the model is missing, or that a client machine did not read every block with answers or client transactions.
 	KindIncompleteCheck Kind = "incomplete_check"
 )
 

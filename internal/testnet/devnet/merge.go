@@ -132,5 +132,6 @@ func (m *merger) buildReport(options MergeOptions) *Report {
 	report.Summary, report.Verdict = m.statistics.Summarize(), *checker.EvaluateRun(m.run)
 	report.Violations = slices.Insert(report.Violations, 0, m.failures...)
 	report.computeBlockFigures(m.reference.Genesis.Version)
+	report.computePhases()
 	return report
 }

@@ -64,6 +64,7 @@ func (s ValidatorStatus) isVoting() bool {
 }
 
 func (v *validator) monitorProcess(ctx context.Context) {
+	defer startBackgroundTask(ctx, func(ctx context.Context) { periodic.RunTask(ctx, scrapeInterval, func() { v.scrapeMetrics(ctx) }) })()
 	periodic.RunTask(ctx, monitorInterval, func() {
 		v.sampleUsage()
 		v.pollStatus(ctx)

@@ -19,6 +19,8 @@ type Report struct {
 	Activations  []Activation `json:"activations"`
 	loadgen.Summary
 	checker.Verdict
+	// Phases extends and hides loadgen.Summary.Phases.
+	Phases     []PhaseReport     `json:"phases,omitempty"`
 	Validators []ValidatorReport `json:"validators"`
 	Machines   []MachineReport   `json:"machines"`
 }

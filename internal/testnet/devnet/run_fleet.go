@@ -19,9 +19,9 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
-// blockStreamTimeout bounds the time for a client machine's checker to reach the
-// last block after the trace has ended.
-const blockStreamTimeout = 90 * time.Second
+// finalStepTimeout bounds the time for a client machine's checker to reach the end of
+// the chain. It exceeds the validity of the trace's last transaction.
+const finalStepTimeout = 10 * time.Minute
 
 // A client machine has connectDuration for each endpoint, and at least minConnectDuration.
 const (
@@ -94,7 +94,7 @@ func (r *runner) runFinalStep(ctx context.Context, phases *barrier.Barrier, step
 	defer cancel()
 	phases.CompletePhase(workloadContext)
 
-	stepContext, cancel := context.WithTimeout(ctx, max(r.ConvergenceTimeout+statusTimeout, blockStreamTimeout))
+	stepContext, cancel := context.WithTimeout(ctx, max(r.ConvergenceTimeout+statusTimeout, finalStepTimeout))
 	defer cancel()
 	step(stepContext)
 	phases.CompletePhase(stepContext)
@@ -149,18 +149,21 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 		return err
 	}
 	r.connectBeforeStart(ctx)
-	source := client.WithEndpoint(r.Fleet.selectBlockSource(r.network.locations))
+	download := chainDownload{
+		chain: history, findHighestHeight: r.findHighestHeight,
+		addBlocks: func(ctx context.Context, lastHeight uint64, failureCount int) error {
+			sourceIndex := (r.Fleet.selectBlockSource(r.network.locations) + failureCount) % r.Scenario.Validators
+			return history.AddBlocksFromAPI(ctx, r.loadClient, lastHeight, client.WithEndpoint(sourceIndex))
+		},
+	}
 	stopStream := startBackgroundTask(ctx, func(ctx context.Context) {
-		// An error that persists is reported by the last call, below.
-		periodic.RunTask(ctx, monitorInterval, func() { _ = history.AddBlocksFromAPI(ctx, r.loadClient, math.MaxUint64, source) })
+		// An error that persists is reported by readToEnd.
+		periodic.RunTask(ctx, monitorInterval, func() { _ = download.addBlocks(ctx, math.MaxUint64, 0) })
 	})
 	r.runWorkload(ctx, loadgen.Config{IsSelected: r.Fleet.newLineSelector(r.network.locations), ReadsBalances: hasModel})
 	r.runFinalStep(ctx, phases, func(ctx context.Context) {
-		lastHeight := r.findHighestHeight(ctx)
 		stopStream()
-		if err := history.AddBlocksFromAPI(ctx, r.loadClient, lastHeight, source); err != nil {
-			r.summary.addFailure(fmt.Errorf("read blocks %d to %d: %w", history.Height()+1, lastHeight, err))
-		}
+		r.summary.addFailure(download.readToEnd(ctx))
 	})
 	return r.checkHistory(history)
 }

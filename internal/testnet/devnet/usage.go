@@ -15,33 +15,44 @@ type Usage struct {
 	// CPUCores is the mean over the trace.
 	CPUCores float64 `json:"cpu_cores"`
 	// PhaseCPUCores has one mean for each phase of the trace.
-	PhaseCPUCores   []float64 `json:"phase_cpu_cores,omitempty"`
-	PeakMemoryBytes uint64    `json:"peak_memory_bytes,omitempty"`
+	PhaseCPUCores []float64 `json:"phase_cpu_cores,omitempty"`
+	// PhaseSentBytesPerSecond is a validator's payload to its peers, or all that a machine sends, except on loopback.
+	PhaseSentBytesPerSecond []float64 `json:"phase_sent_bytes_per_second,omitempty"`
+	PeakMemoryBytes         uint64    `json:"peak_memory_bytes,omitempty"`
 	// StealCores is the mean over the trace of the time that a hypervisor withheld from a machine.
 	StealCores float64 `json:"steal_cores,omitempty"`
 }
 
-// usageMeter accumulates CPU time across the restarts of a process.
+// usageMeter accumulates a validator's usage across the restarts of its process.
 type usageMeter struct {
-	samples []cpuSample
-	// earlierSeconds is the CPU time of the processes before the current one.
-	earlierSeconds  float64
-	peakMemoryBytes uint64
-}
-
-type cpuSample struct {
-	time         time.Time
-	totalSeconds float64
+	cpuSeconds, sentBytes counter
+	peakMemoryBytes       uint64
 }
 
 func (m *usageMeter) addSample(now time.Time, cpuSeconds float64, peakMemoryBytes uint64) {
-	m.samples = append(m.samples, cpuSample{time: now, totalSeconds: m.earlierSeconds + cpuSeconds})
+	m.cpuSeconds.addSample(now, cpuSeconds)
 	m.peakMemoryBytes = max(m.peakMemoryBytes, peakMemoryBytes)
+}
+
+// restartCounter announces that the following samples are of a new process.
+func (m *usageMeter) restartCounter() {
+	m.cpuSeconds.restart()
+	m.sentBytes.restart()
+}
+
+func (m *usageMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
+	return Usage{
+		CPUCores: m.cpuSeconds.computeRate(startTime, trace.DurationMs), PhaseCPUCores: m.cpuSeconds.computePhaseRates(startTime, trace),
+		PhaseSentBytesPerSecond: m.sentBytes.computePhaseRates(startTime, trace), PeakMemoryBytes: m.peakMemoryBytes,
+	}
 }
 
 // machineMeter covers all processes and the kernel, whose network work is
 // not all charged to the node.
-type machineMeter struct{ used, stolen usageMeter }
+type machineMeter struct {
+	used          usageMeter
+	stolenSeconds counter
+}
 
 func (m *machineMeter) addSample() {
 	proc, err := procfs.NewDefaultFS()
@@ -51,42 +62,19 @@ func (m *machineMeter) addSample() {
 	if stat, err := proc.Stat(); err == nil {
 		cpu := stat.CPUTotal
 		m.used.addSample(time.Now(), cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, 0)
-		m.stolen.addSample(time.Now(), cpu.Steal, 0)
+		m.stolenSeconds.addSample(time.Now(), cpu.Steal)
+	}
+	if interfaces, err := proc.NetDev(); err == nil {
+		delete(interfaces, "lo")
+		m.used.sentBytes.addSample(time.Now(), float64(interfaces.Total().TxBytes))
 	}
 }
 
 func (m *machineMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
 	usage := m.used.computeUsage(startTime, trace)
-	usage.StealCores = m.stolen.computeCores(startTime, trace.DurationMs)
+	usage.StealCores = m.stolenSeconds.computeRate(startTime, trace.DurationMs)
 	return usage
 }
 
-// restartCounter announces that the following samples are of a new process.
-func (m *usageMeter) restartCounter() {
-	if len(m.samples) > 0 {
-		m.earlierSeconds = m.samples[len(m.samples)-1].totalSeconds
-	}
-}
-
-func (m *usageMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
-	usage := Usage{CPUCores: m.computeCores(startTime, trace.DurationMs), PeakMemoryBytes: m.peakMemoryBytes}
-	for _, phase := range trace.Phases {
-		usage.PhaseCPUCores = append(usage.PhaseCPUCores, m.computeCores(startTime, phase.DurationMs))
-		startTime = addMilliseconds(startTime, phase.DurationMs)
-	}
-	return usage
-}
-
-func (m *usageMeter) computeCores(startTime time.Time, durationMs int64) float64 {
-	var included []cpuSample
-	for _, sample := range m.samples {
-		if !sample.time.Before(startTime) && !sample.time.After(addMilliseconds(startTime, durationMs)) {
-			included = append(included, sample)
-		}
-	}
-	if len(included) < 2 {
-		return 0
-	}
-	first, last := included[0], included[len(included)-1]
-	return math.Round(1000*(last.totalSeconds-first.totalSeconds)/last.time.Sub(first.time).Seconds()) / 1000
-}
+// roundFigure keeps three decimals.
+func roundFigure(value float64) float64 { return math.Round(1000*value) / 1000 }

@@ -39,7 +39,7 @@ func (r *runner) sendTrace(ctx context.Context) (*Statistics, error) {
 	go r.cancelAfterStop(submitContext, cancel)
 
 	signed, submitted := make(chan *batch, cmp.Or(r.SignAheadCount, DefaultSignAheadCount)/batchSize), make(chan *batch, maxUnwrittenBatches)
-	statistics := newStatistics(r.Trace.Phases)
+	statistics := newStatistics(r.Trace.ListPhases())
 	group.Go(func() error { return r.signBatches(ctx, signed) })
 	group.Go(func() error {
 		defer close(submitted)

@@ -19,7 +19,7 @@ type Tally struct {
 // PhaseStatistics covers the transactions scheduled in one Phase.
 type PhaseStatistics struct {
 	Phase
-	Latency Histogram `json:"latency"`
+	Tally
 }
 
 // Statistics holds the mergeable measurements of one client machine. Each line
@@ -78,7 +78,7 @@ func (s *Statistics) addRecord(record *HistoryRecord, isLight bool) {
 		var endMs int64
 		for index := range s.Phases {
 			if endMs += s.Phases[index].DurationMs; record.AtMs < endMs {
-				s.Phases[index].Latency.addSample(latencyMs, finePrecisionBits)
+				s.Phases[index].addRecord(record, latencyMs)
 				break
 			}
 		}
@@ -117,7 +117,7 @@ func (s *Statistics) Merge(other *Statistics) {
 		if index == len(s.Phases) {
 			s.Phases = append(s.Phases, PhaseStatistics{Phase: phase.Phase})
 		}
-		s.Phases[index].Latency.Merge(phase.Latency)
+		s.Phases[index].merge(phase.Tally)
 	}
 	for second, histogram := range other.Seconds {
 		s.getSecond(second).Merge(histogram)
@@ -134,7 +134,9 @@ type TallySummary struct {
 // PhaseSummary is the reported form of PhaseStatistics.
 type PhaseSummary struct {
 	Phase
-	Latency Percentiles `json:"latency_ms"`
+	TallySummary
+	// AcceptedLatency omits the refused lines. An unanswered line still counts as infinite.
+	AcceptedLatency Percentiles `json:"accepted_latency_ms"`
 }
 
 // Summary is the reported form of Statistics.
@@ -160,7 +162,8 @@ func (s *Statistics) Summarize() Summary {
 		LightClient: s.LightClient.ComputePercentiles(),
 	}
 	for _, phase := range s.Phases {
-		summary.Phases = append(summary.Phases, PhaseSummary{phase.Phase, phase.Latency.ComputePercentiles()})
+		accepted := Histogram{Buckets: phase.Latency.Buckets, Count: phase.Latency.Count - phase.Outcomes[OutcomeRefused]}
+		summary.Phases = append(summary.Phases, PhaseSummary{phase.Phase, phase.summarize(), accepted.ComputePercentiles()})
 	}
 	for _, histogram := range s.Seconds {
 		summary.Seconds = append(summary.Seconds, histogram.ComputePercentiles())

@@ -7,6 +7,7 @@ package loadgen
 import (
 	"fmt"
 	"iter"
+	"math"
 
 	"nerova.example/ledger/protocol"
 )
@@ -76,7 +77,7 @@ type Phase struct {
 // Trace is a validated workload that can be streamed any number of times.
 type Trace struct {
 	Header TraceHeader
-	// Phases is optional. It only groups the latency statistics.
+	// Phases is optional. It only groups the statistics.
 	Phases         []Phase
 	OperationCount uint64
 	// DurationMs is the highest send time.
@@ -118,6 +119,15 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit}
 	}
 	return trace, nil
+}
+
+// ListPhases returns Phases, or one phase for the whole of a trace that has none.
+func (t *Trace) ListPhases() []Phase {
+	if len(t.Phases) > 0 {
+		return t.Phases
+	}
+	durationMs := t.DurationMs + 1
+	return []Phase{{Name: "trace", DurationMs: durationMs, Rate: math.Round(1000 * float64(t.OperationCount) / float64(durationMs))}}
 }
 
 // Validate checks that there are accounts and assets.
