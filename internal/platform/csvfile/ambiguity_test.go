@@ -100,7 +100,7 @@ func TestEverySourceOfTheAssetMustAgree(t *testing.T) {
 func TestEveryColumnIsKnownOrIgnored(t *testing.T) {
 	requireRefusals(t, []readingCase{
 		{"to;amount;Approved\n$A;5;No\n", euroOptions, "pass --ignore-column 'Approved'"},
-		{"to;balance;net pay;Währung\n$A;9000;1200;JPY\n", euroOptions, "pass --ignore-column 'net pay' --ignore-column 'Währung'"},
+		{"to;amount;tax paid;Währung\n$A;9000;1200;JPY\n", euroOptions, "pass --ignore-column 'tax paid' --ignore-column 'Währung'"},
 		{"to;amount;Bob's $(id);\x1b[2J\n", euroOptions, `--ignore-column 'Bob'\''s $(id)' --ignore-column $'\x1b[2J'`},
 		{"to;amount;\n$A;5;\n$B;6;void\n", euroOptions, `line 3: column 3 has no name and contains "void"`},
 		{"to;amount;Amount (KWD)\n$A;5;2\n", euroOptions, "same meaning"},
@@ -229,13 +229,16 @@ func TestTitleThatMayStateAUnit(t *testing.T) {
 		"Суммы в тыс.", "Payroll May (Lakhs)", "Payroll MEUR", "Payroll Eurocent", "Payroll €k", "Payroll € M", "Payments 2027 Lakhs Of EUR",
 		"Payroll 2027 Rappen", "Payroll May - Cent", "Thousand 2027 EUR", "Zahlungen Tsd. 2027", "PAGOS 2027 CÉNTIMOS", "Minor Units 2027", "Payroll 2027 Mio EUR",
 		"Amounts in ¢", "Amounts in EUR ¢", "Amounts in 1,000.00 EUR", "Amounts in USD",
+		"Payroll 2027 Ribuan", "Payroll 2027 Grand", "Payroll 2027 Maelfu", "Payroll;2027;Ribuan", "Payroll 2027\nGrand", "Payroll 2027 K", "Payroll 2027 ‰",
+		"Amounts in 10 EUR", "Amounts in;10;EUR", "Amounts in 1/10 EUR", "Amounts in EUr", "Payroll 1 000", "Payroll 10³", "Payroll 1E3", "Amounts per 10",
+		"ACME Trading Ltd - supplier payments in EUR", "Zahlungen März 2027", "Müller & Söhne GmbH",
 	} {
 		requireRefusals(t, []readingCase{{text: title + rows, expected: "may give the amounts another unit"}})
 		requireAmounts(t, []readingCase{{title + rows, Options{ExpectedTotals: []string{"1250"}}, "1250.00 EUR"}})
 	}
 	for _, title := range []string{
-		"ACME Trading Ltd - supplier payments in EUR", "Zahlungen März 2027", "Payment run Q1 2027\nExported on 2027-01-05 10:00", "All amounts are in EUR",
-		"Müller & Söhne GmbH", "Payroll (October 2026)", "Batch 001", "Payments in USD and EUR", "Payroll in €",
+		"Payroll 2027", "Supplier payments in EUR", "Payments in 2027", "Created: 2027-01-05T10:00:00Z", "Payment run Q1 2027\nExported on 2027-01-05 10:00", "All amounts are in EUR",
+		"Salaries & bonuses, 1st week of FY2027", "Payroll (October 2026)", "Batch 001", "Payments in USD and EUR", "Payroll in €",
 	} {
 		requireAmounts(t, []readingCase{{text: title + rows, expected: "1250.00 EUR"}})
 	}
@@ -331,5 +334,29 @@ func TestTotalRowWithAnAddressIsNotPaid(t *testing.T) {
 func TestTitleWithTheMinorUnitOfAnyCurrencyIsRefused(t *testing.T) {
 	for _, unit := range []string{"Santims", "Santīmi", "Tambala", "Chetrums", "Ngwee", "Qəpik", "Centai", "Senttiä", "Λεπτά", "Tūkstoši"} {
 		requireRefusals(t, []readingCase{{text: "Payroll 2027 " + unit + "\nto;asset;amount\n$A;EUR;1250\n", expected: "may give the amounts another unit"}})
+	}
+}
+
+func TestBalanceIsNeverTheAmountOfAPayment(t *testing.T) {
+	const refusal = `line 1 has no column "amount"`
+	ignoresDebit := Options{DefaultAsset: "EUR", IgnoredColumns: []string{"Debit Amount"}}
+	for _, name := range []string{"Balance", "balance", "Balance (EUR)", "Balance in EUR", "EUR Balance", "Running Balance", "Balance Amount"} {
+		text := "Recipient,Debit Amount," + name + "\n$A,1250.00,48750.00\n"
+		requireRefusals(t, []readingCase{{text, euroOptions, refusal}, {text, ignoresDebit, refusal}})
+		text = "Recipient,Amount," + name + "\n$A,1250.00,48750.00\n"
+		requireRefusals(t, []readingCase{
+			{text, euroOptions, "pass --ignore-column '" + name + "'"},
+			{text, Options{DefaultAsset: "EUR", IgnoredColumns: []string{"Amount"}}, refusal},
+		})
+		requireAmounts(t, []readingCase{{text, Options{DefaultAsset: "EUR", IgnoredColumns: []string{name}}, "1250.00 EUR"}})
+	}
+}
+
+func TestAdviceIgnoresNoColumnThatMayHoldTheAmounts(t *testing.T) {
+	for _, name := range []string{"Debit Amount", "Debit", "Net pay", "Amount due", "Amount to pay (EUR)", "Payment amount", "Total"} {
+		_, err := readAll("to;Amount;"+name+";Date\n$A;9000;1200;May\n", euroOptions)
+		require.ErrorContains(t, err, `columns "Amount" and "`+name+`" may each hold the amounts`)
+		require.ErrorContains(t, err, `the amount in column "Amount", whatever they contain, pass --ignore-column 'Date'`)
+		require.NotContains(t, err.Error(), "'"+name+"'")
 	}
 }

@@ -27,6 +27,8 @@ const (
 var errNoHeader = errors.New(`no header row: expected CSV text with the columns "to" (or "address") and "amount", ` +
 	"separated by commas, semicolons, tabs or vertical bars")
 
+var errNoAmountColumn = errors.New(`no column "amount": give that name to the column with the sum that each row pays, which is never a balance`)
+
 type column int
 
 const (
@@ -41,8 +43,8 @@ const (
 var columnsByName = map[string]column{
 	"to": columnAddress, "address": columnAddress, "account": columnAddress, "recipient": columnAddress,
 	"toaddress": columnAddress, "recipientaddress": columnAddress,
-	"amount": columnAmount, "balance": columnAmount,
-	"asset": columnAsset, "assetcode": columnAsset, "currency": columnAsset, "currencycode": columnAsset, "ccy": columnAsset,
+	"amount": columnAmount,
+	"asset":  columnAsset, "assetcode": columnAsset, "currency": columnAsset, "currencycode": columnAsset, "ccy": columnAsset,
 	"from": columnFrom, "fromaddress": columnFrom, "sender": columnFrom,
 	"reference": columnReference, "ref": columnReference, "paymentreference": columnReference,
 }
@@ -50,8 +52,11 @@ var columnsByName = map[string]column{
 var (
 	wordSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "\n", "", "_", "", "-", "")
 	// Each pattern captures the unit in the name of an amount column.
-	bracketedUnitPattern = regexp.MustCompile(`(?i)^(?:amount|balance)[\s\x{a0}_-]*[(\[] *(?:in )?(.+?) *[)\]]$`)
-	bareUnitPattern      = regexp.MustCompile(`(?i)^(?:(?:amount|balance)[\s\x{a0}_-]*(?:in[ _-])?(.+)|(.+?)[ _-]*(?:amount|balance))$`)
+	bracketedUnitPattern = regexp.MustCompile(`(?i)^amount[\s\x{a0}_-]*[(\[] *(?:in )?(.+?) *[)\]]$`)
+	bareUnitPattern      = regexp.MustCompile(`(?i)^(?:amount[\s\x{a0}_-]*(?:in[ _-])?(.+)|(.+?)[ _-]*amount)$`)
+	balancePattern       = regexp.MustCompile(`(?i)balance`)
+	// payableNamePattern matches the normalized name of a column that claims to hold the sum to pay, such as "Net pay".
+	payableNamePattern = regexp.MustCompile(`^(amount|debit|due|net|paid|pay|payable|payment|payout|to|total|transfer|withdrawal)+(\(.*\))?$`)
 )
 
 func normalizeName(name string) string { return wordSeparatorRemover.Replace(strings.ToLower(name)) }
@@ -87,12 +92,18 @@ type headerParser struct {
 	assets       assetIndex
 	ignoredNames []string
 	idName       string
+	// holdsPayments makes a column of balances unknown. In a bank's export it is a running balance, and never the sum to pay.
+	holdsPayments bool
 }
 
 func (p headerParser) parseHeader(cells []string) header {
 	h := header{names: slices.Clone(cells), indexes: map[column]int{}}
 	for index, name := range cells {
-		kind, unit, isKnown := parseColumnName(name, p.assets)
+		canonicalName := name
+		if !p.holdsPayments {
+			canonicalName = balancePattern.ReplaceAllString(name, "amount")
+		}
+		kind, unit, isKnown := parseColumnName(canonicalName, p.assets)
 		hasName := func(other string) bool { return normalizeName(other) == normalizeName(name) }
 		// Of the known columns, only the reference can also be the ID.
 		isID := p.idName != "" && hasName(p.idName) && (!isKnown || kind == columnReference)
@@ -126,14 +137,25 @@ func (h header) checkColumns(idName string) (err error) {
 	}
 	var flags string
 	for _, index := range h.unknownIndexes {
-		if name := h.names[index]; name != "" {
+		if name := h.names[index]; isPayableName(name) {
+			// Advice to ignore this column could select the wrong one of the two.
+			err = errors.Join(err, fmt.Errorf(`columns %.80q and %.80q may each hold the amounts: name the right one "amount", and remove or ignore the other`,
+				h.getName(columnAmount), name))
+		} else if name != "" {
 			flags += " --ignore-column " + quoteArgument(name)
 		}
 	}
 	if flags != "" {
-		err = errors.Join(err, fmt.Errorf("file has unknown columns; if every row applies whatever they contain, pass%s", flags))
+		err = errors.Join(err, fmt.Errorf("file has unknown columns; if every row applies with the amount in column %.80q, whatever they contain, pass%s",
+			h.getName(columnAmount), flags))
 	}
 	return err
+}
+
+// isPayableName excludes "Payment" and "Transfer", which more often label a row than hold its amount.
+func isPayableName(name string) bool {
+	name = normalizeName(name)
+	return payableNamePattern.MatchString(name) && !slices.Contains([]string{"payment", "transfer", "due", "paid", "payto", "paidto"}, name)
 }
 
 // quoteArgument returns name as one word of a POSIX shell, without control characters.
@@ -170,14 +192,17 @@ func (p headerParser) openRecords(input io.Reader) (recordReader, header, error)
 		return recordReader{}, header{}, err
 	}
 	usesCarriageReturns := bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n')
+	missingHeader := errNoHeader
 	for _, separator := range separators {
 		if _, err := p.readHeader(newRecordReader(bytes.NewReader(preamble), separator, usesCarriageReturns)); !errors.Is(err, errNoHeader) {
 			records := newRecordReader(text, separator, usesCarriageReturns)
 			h, err := p.readHeader(records)
 			return records, h, err
+		} else if errors.Is(err, errNoAmountColumn) {
+			missingHeader = err
 		}
 	}
-	return recordReader{}, header{}, errNoHeader
+	return recordReader{}, header{}, missingHeader
 }
 
 // readHeader skips title rows, but never one that may be a payment.
@@ -187,14 +212,17 @@ func (p headerParser) readHeader(records recordReader) (header, error) {
 	defer func() { records.parser.LazyQuotes = false }()
 	var misplacedRow error
 	var titleCells []string
+	missingHeader := errNoHeader
 	for {
 		current, err := records.readRecord()
 		if err != nil {
-			return header{}, errNoHeader
+			return header{}, missingHeader
 		}
 		if h := p.parseHeader(current.cells); h.hasColumn(columnAddress) && h.hasColumn(columnAmount) {
 			h.titleCells = titleCells
 			return h, errors.Join(misplacedRow, h.conflict)
+		} else if h.hasColumn(columnAddress) && p.holdsPayments {
+			missingHeader = fmt.Errorf("%w; line %d has %w", errNoHeader, current.line, errNoAmountColumn)
 		}
 		if slices.ContainsFunc(current.cells, isAddress) && slices.ContainsFunc(current.cells, p.assets.isAmount) {
 			misplacedRow = fmt.Errorf("line %d has an address and an amount but is above the header row", current.line)

@@ -56,7 +56,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		"$A,EUR,1\n":                         "no header row",
 		"$A,EUR,1\n" + header:                "line 1 has an address and an amount",
 		"to,amount\n$A,1\n":                  `no column "asset"`,
-		"to,asset,amount,balance\n":          "same meaning",
+		"to,asset,amount,Amount\n":           "same meaning",
 		"to,asset,amount,\n$A,EUR,12,50\n":   "quote a value",
 		header + "$A,EUR,12,50,\n":           "quote a value",
 		header + "$A,EUR,12,a,b\n":           "row has 5 cells",

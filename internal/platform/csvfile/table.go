@@ -41,7 +41,7 @@ func openTable(input io.Reader, options Options, holdsPayments bool) (t *table, 
 		return nil, fmt.Errorf(`decimal separator is %q, expected "." or ","`, options.DecimalSeparator)
 	}
 	t = &table{options: options, holdsPayments: holdsPayments, codes: newAssetIndex(options.Assets), totals: newControlTotals(options.Assets)}
-	if t.records, t.header, err = (headerParser{t.codes, options.IgnoredColumns, options.IDColumn}).openRecords(input); err != nil {
+	if t.records, t.header, err = (headerParser{t.codes, options.IgnoredColumns, options.IDColumn, holdsPayments}).openRecords(input); err != nil {
 		return nil, err
 	}
 	t.numbers.option = options.DecimalSeparator

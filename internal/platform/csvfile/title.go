@@ -20,7 +20,8 @@ var (
 // checkTitle requires that a file without an asset column has exactly one asset, and
 // that the rows above the header give the amounts no other unit.
 func (t *table) checkTitle() error {
-	words := titleWordPattern.FindAllString(strings.Join(t.header.titleCells, " "), -1)
+	title := strings.Join(t.header.titleCells, " ")
+	words := titleWordPattern.FindAllString(title, -1)
 	if index := slices.IndexFunc(words, multiplePattern.MatchString); index >= 0 && !t.codes[strings.ToUpper(words[index])] {
 		return fmt.Errorf("the title above the header says %q, but amounts are read in whole currency units: convert them and remove that word", words[index])
 	}
@@ -28,11 +29,9 @@ func (t *table) checkTitle() error {
 	if err := t.checkDefaultAsset(); err != nil {
 		return err
 	}
-	for _, cell := range t.header.titleCells {
-		if word := t.findPossibleUnit(cell); word != "" && len(t.options.ExpectedTotals) == 0 {
-			return fmt.Errorf("the title above the header says %.40q, which may give the amounts another unit: "+
-				"if they are in whole currency units, remove the title or pass their sum in --expect-total", word)
-		}
+	if word := t.findUnknownWord(title); word != "" && len(t.options.ExpectedTotals) == 0 {
+		return fmt.Errorf("the title above the header has the unknown word %.40q, which may give the amounts another unit: "+
+			"if they are in whole currency units, pass their sum in --expect-total, or remove the title", word)
 	}
 	return nil
 }
