@@ -19,7 +19,7 @@ type Movement struct {
 	Entry *StatementEntry
 	// Counterparty is nil in a mint or a burn.
 	Counterparty *protocol.Address
-	// Amount is negative in a debit. Balance is the sum of the opening balance and the movements through this one.
+	// Amount is negative in a debit. Balance is that after the whole transaction, whose legs execute atomically.
 	Amount, Balance *big.Int
 }
 
@@ -125,16 +125,20 @@ func (c *Client) visitBlockEntries(ctx context.Context, address protocol.Address
 	return nil
 }
 
-// visitEntry adds the movements of entry to balance, which may be negative only between the legs of a settlement.
+// visitEntry adds the movements of entry to balance.
 func (q ReconciliationQuery) visitEntry(entry *StatementEntry, balance *big.Int, visit func(Movement) error) error {
-	for _, movement := range q.listMovements(entry) {
-		movement.Balance = new(big.Int).Set(balance.Add(balance, movement.Amount))
-		if err := visit(movement); err != nil {
-			return err
-		}
+	movements := q.listMovements(entry)
+	for _, movement := range movements {
+		balance.Add(balance, movement.Amount)
 	}
 	if balance.Sign() < 0 {
 		return fmt.Errorf("%w: the entries through height %d lead to a balance of %s units", ErrIncompleteStatement, entry.Receipt.Block.Header.Height, balance)
+	}
+	for _, movement := range movements {
+		movement.Balance = new(big.Int).Set(balance)
+		if err := visit(movement); err != nil {
+			return err
+		}
 	}
 	return nil
 }

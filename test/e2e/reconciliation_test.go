@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
@@ -106,4 +107,18 @@ func TestReconciliationManual(t *testing.T) {
 	} {
 		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
 	}
+}
+
+func TestReconciliationShowsNoBalanceBetweenTheLegsOfASettlement(t *testing.T) {
+	t.Parallel()
+	p := startPayer(t, latestRelease)
+	output := p.requireExitCode(0, fmt.Sprintf(`BANK=$(nerova key create bank.key | awk '/^Address/ {print $2}')
+		nerova transfer --key treasury.key --to $BANK --amount 40 --asset EUR
+		printf 'from,to,asset,amount\n%%s,%%s,EUR,500.00\n%%s,%%s,EUR,490.00\n' $BANK %[1]s %[1]s $BANK > ring.csv
+		nerova transaction create settlement --file ring.csv --output ring.json $(for name in bank treasury; do nerova key show $name.key | awk '/^Public/ {print "--signer", $NF}'; done)
+		for name in bank treasury; do nerova transaction sign --key $name.key ring.json; done
+		nerova transaction submit ring.json
+		nerova reconcile $BANK --asset EUR --proof-directory proofs --csv day.csv
+		cut -d, -f8,9 day.csv`, loadgen.DeriveKey(0).PublicKey().Address()))
+	require.Contains(t, output, "amount,balance\n40.00,40.00\n-500.00,30.00\n490.00,30.00\n")
 }
