@@ -17,7 +17,7 @@ var errRecipientDenied = errors.New("read the statement of a mint's recipient")
 
 // searchEarlierConsumers finds the payments that consumed keys before the last write to their ranges, whose height
 // is in lastWriteHeights. It reads backward in doubling ranges of heights, and deletes each key that it visits.
-// It ends at pruned history or at its timeout, and returns only the errors of visit and ctx.
+// Only history that no endpoint supplies ends it without an error, because any other failure may hide a conflict.
 func (c *Client) searchEarlierConsumers(
 	ctx context.Context, search consumerSearch, lastWriteHeights map[protocol.IdempotencyKey]uint64, visit func(keyConsumer) error,
 ) error {
@@ -48,8 +48,13 @@ func (c *Client) searchEarlierConsumers(
 			lowestReadHeight, heightCount = search.heights.From, 2*heightCount
 		case isHistoryMissing(err) && heightCount > 1:
 			heightCount /= 2
+		case isHistoryMissing(err):
+			return nil
+		case searchContext.Err() != nil && ctx.Err() == nil:
+			return protocol.NewRefusal(protocol.RefusalUnavailable,
+				"the search for an earlier payment timed out at height %d; a node with a statement index shortens it: %v", search.heights.To, err)
 		default:
-			return c.checkContext(ctx)
+			return err
 		}
 	}
 }
@@ -120,8 +125,8 @@ func (c *Client) readConsumers(ctx context.Context, search consumerSearch) (map[
 			} else if search.heights.To-search.heights.From >= maxScannedBlockCount && readStatement(ctx, e) == nil {
 				return nil
 			}
-			if err := stream.followEndpoint(ctx, e); errors.Is(err, errNoBlock) {
-				// The block is large for this link. A statement can omit entries, so only one with every key replaces it.
+			if err := stream.followEndpoint(ctx, e); errors.Is(err, errNoBlock) || hasRefusalCode(e.wrapError(err), protocol.RefusalOverloaded) {
+				// The block is large for this link, or the client has no stream left. A statement can omit entries, so only one with every key replaces it.
 				if stream.isStopped = readStatement(ctx, e) == nil && len(missingKeys) == 0; stream.isStopped {
 					return nil
 				}

@@ -87,9 +87,7 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 	case status == keyed.StatusConsumed:
 		// If its own read of the consumed key fails, cancelSelectedKey selects the canceled key of the ID.
 		if result, err = c.cancelSelectedKey(ctx, p, signers); result.Status == PaymentCanceled {
-			old := PaymentResult{Account: payment.ListAuthorizingAccounts(p.Operation, p.From)[0], Key: payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference)}
-			old.Status = PaymentConsumed
-			return old, fmt.Errorf("%w: its key of release 4 is consumed, but a second read of that key failed", ErrPaymentConsumed)
+			return PaymentResult{}, fmt.Errorf("%w: the ID's key of release 4 is consumed, but a second read of that key failed", ErrOutcomeUnknown)
 		}
 		return result, err
 	default:
@@ -223,10 +221,7 @@ func (c *Client) submitAndResolve(ctx context.Context, operation protocol.Operat
 func (c *Client) resolveConsumedKey(ctx context.Context, result PaymentResult, contents payment.Payment) (PaymentResult, error) {
 	resolution, err := c.resolvePayment(ctx, contents)
 	if err != nil {
-		if result.Status = PaymentConsumed; errors.As(err, new(*protocol.Refusal)) {
-			err = errors.New(err.Error()) // Wrapped, the refusal of a read would state that the payment has not executed.
-		}
-		return result, fmt.Errorf("%w: %w", ErrPaymentConsumed, err)
+		return PaymentResult{}, fmt.Errorf("an earlier payment has used the key, but its contents were not compared: %w", convertLookupError(err))
 	}
 	switch result.Resolution = resolution; result.Status {
 	case PaymentPaid:

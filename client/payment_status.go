@@ -48,7 +48,7 @@ type Resolution struct {
 //
 // The state records one height for keyed.RangeSize keys of a series. That always locates
 // the consumer of a payment ID's key. Earlier consumers of a shared range need a backward
-// search, which leaves PaymentConsumed for those that it has not found after 30 s, or Config.RetryTimeout if longer.
+// search, which fails after 30 s, or Config.RetryTimeout if longer.
 func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, operations []protocol.Operation) ([]Resolution, error) {
 	resolutions := make([]Resolution, len(operations))
 	err := c.VisitPayments(ctx, account, len(operations), func(index int) protocol.Operation { return operations[index] },

@@ -239,7 +239,8 @@ func TestCancelDoesNotReportCanceledAfterItSawAConsumedKey(t *testing.T) {
 	}}
 	result, err := ledger.CancelPayment(t.Context(), swap, key)
 	require.NotEqual(t, PaymentCanceled, result.Status)
-	require.ErrorIs(t, err, ErrPaymentConsumed)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "is consumed")
 }
 
 func TestCancelRetriesADeniedKeyAtADistantNode(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 )
 
 // FindSharedPayer returns an account other than ownAccount that has recently paid a recipient with one of its keys in
-// keysByRecipient, if the key of ownAccount signed that payment or is a signer of that account. A false isFound proves
+// keysByRecipient, if the key of ownAccount signed that payment or may be a signer of that account. A false isFound proves
 // nothing: the search needs a statement index and a token for the recipient, and covers about 800 recent entries of each.
 // The end of ctx interrupts the search, so check ctx.Err() after a false isFound.
 func (c *Client) FindSharedPayer(
@@ -47,5 +47,6 @@ func (c *Client) isSignerOfPayer(ctx context.Context, ownAccount protocol.Addres
 		return true
 	}
 	signers, err := c.GetSigners(ctx, entry.Payment.Account)
-	return err == nil && slices.ContainsFunc(signers.Keys, isOwnKey)
+	// A failed read must not let the own account pay the ID again.
+	return err != nil || slices.ContainsFunc(signers.Keys, isOwnKey)
 }

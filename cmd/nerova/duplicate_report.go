@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -40,15 +41,21 @@ func (r *duplicateReport) writeText(w io.Writer) {
 	}
 }
 
+// explainFailedComparison reports the outcome as unknown, because exit code 6 could hide a conflict.
+func explainFailedComparison(key protocol.IdempotencyKey, lookupError error) error {
+	err := fmt.Errorf("nothing moved, because an earlier payment has consumed idempotency key %s, and it is unknown whether that one had the same contents; "+
+		"run this command again: %w", key, lookupError)
+	if errors.Is(lookupError, context.Canceled) {
+		return err
+	}
+	return &exitError{code: exitNoAnswer, cause: err}
+}
+
 // reportDuplicate reports a payment with the result key_consumed. If it is paid, --receipt
 // gets the receipt of the transaction that paid.
 func reportDuplicate(
-	command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment, resolution client.Resolution, resolutionError error,
+	command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment, resolution client.Resolution,
 ) error {
-	if resolutionError != nil {
-		printWarning(command, resolutionError.Error())
-		resolution.Status = client.PaymentConsumed
-	}
 	report := &duplicateReport{Status: resolution.Status, WasPaidEarlier: resolution.Status == client.PaymentPaid}
 	if consumer := resolution.Consumer; consumer != nil {
 		assets, _ := fetchAssetsByID(command.Context(), ledger) // Without them, amounts are in smallest units.

@@ -88,7 +88,7 @@ func checkRecipientStatements(
 	if command.Flags().Changed(fromFlag) {
 		return nil
 	} else if payer, isFound := ledger.FindSharedPayer(command.Context(), sender, keysByRecipient); isFound {
-		return newMissingSenderError("this key also signs for account "+payer.String()+", which has paid the same ID or idempotency key to this recipient", sender)
+		return newMissingSenderError("this key also signs for account "+payer.String()+" (or its signers are unreadable), which has paid the same ID or idempotency key to this recipient", sender)
 	} else if err := command.Context().Err(); err != nil {
 		return fmt.Errorf("look up earlier payments to the recipients: %w", err)
 	}

@@ -59,9 +59,12 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 	committed := client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}
 	if receipt.Result.Code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 {
 		resolution, err := ledger.ResolveTransaction(command.Context(), committed.Body)
+		if err != nil {
+			return explainFailedComparison(contents.Key, err)
+		}
 		// The result code is the whole answer for a plain key only if the same contents have consumed it.
 		if !command.Flags().Changed(idempotencyKeyFlag) || resolution.Status != client.PaymentPaid {
-			return reportDuplicate(command, ledger, committed, contents, resolution, err)
+			return reportDuplicate(command, ledger, committed, contents, resolution)
 		}
 	}
 	saveReceiptOrWarn(command, ledger, committed)

@@ -25,7 +25,7 @@ func newSettlementDraftCommand() *cobra.Command {
 		Short: "Write an unsigned atomic settlement of 2 to 16 legs",
 		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
 			"to, asset and amount. Give --signer for the signers of every debited account, in any order.\nIt needs protocol version 3. " +
-			"A payment ID belongs to the lowest debited address, and\n--idempotency-key to the first leg's payer. Only that account can cancel the settlement.",
+			"A payment ID belongs to the lowest debited address, and\n--idempotency-key to the first leg's payer, who must have that address. Only that account can cancel the settlement.",
 		Example: "  nerova transaction create settlement --file legs.csv --signer nrvpub3b6a... --signer nrvpub8f40... --output swap.json",
 	}
 	path := command.Flags().String("file", "", "CSV `file` of the legs")
@@ -56,14 +56,20 @@ func newSettlementDraftCommand() *cobra.Command {
 }
 
 // selectKeyOwner puts a payer who has closed the key in front, so that reordered legs cannot pay it again.
+// While the key is open it requires the lowest payer in front, because the ledger would pay two orders that are submitted at once.
+// It does not reorder those legs itself: an earlier release would give the same file to another payer.
 func selectKeyOwner(ctx context.Context, ledger *client.Client, operation settlement.Settlement, keyText string) (settlement.Settlement, error) {
 	key, err := parseIdempotencyKey(keyText)
 	if err != nil {
 		return operation, err
 	}
-	owner, _, err := findKeyOwner(ctx, ledger, operation, key)
+	owner, status, err := findKeyOwner(ctx, ledger, operation, key)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		err = nil // An unsigned file pays nothing, and its submission requires the check.
+	}
+	if lowest := payment.OrderLegs(operation).(settlement.Settlement).Legs[0].From; err == nil && status == keyed.StatusOpen && owner != lowest {
+		err = newUsageError("with --%s, the first leg must debit the lowest debited address, %s, or another order of the legs could pay the key again: "+
+			"move such a leg to the top, or use --%s", idempotencyKeyFlag, lowest, paymentIDFlag)
 	}
 	return payment.MoveLegToFront(operation, owner).(settlement.Settlement), err
 }
@@ -122,7 +128,9 @@ func checkOtherPayers(command *cobra.Command, ledger *client.Client, draft *offl
 		return err
 	}
 	code, subject := exitKeyConsumed, "an earlier payment"
-	if resolutions, err := ledger.ResolvePayments(ctx, owner, []protocol.Operation{reordered}); err == nil && resolutions[0].Status == client.PaymentConflict {
+	if resolutions, err := ledger.ResolvePayments(ctx, owner, []protocol.Operation{reordered}); err != nil {
+		return explainFailedComparison(contents.Key, err)
+	} else if resolutions[0].Status == client.PaymentConflict {
 		code, subject = exitConflict, "a payment with other contents"
 	}
 	return &exitError{code: code, cause: fmt.Errorf("nothing was submitted, because %s has consumed idempotency key %s of payer %s", subject, contents.Key, owner)}

@@ -74,7 +74,8 @@ func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
 	for range 2 {
 		require.Contains(t, runLimited(0, "transaction submit $DIRECTORY/draft"), "succeeded")
 	}
-	require.Contains(t, runLimited(6, "transaction submit $DIRECTORY/copy"), "key_consumed")
+	runLimited(exitCodeNoAnswer, "transaction submit $DIRECTORY/copy")
+	require.Regexp(t, `(?s)paid by an earlier transaction.*key_consumed`, runLimited(6, "transaction submit $DIRECTORY/copy --trust-node-state"))
 	oldKey := payment.DeriveRelease4Key("draft", protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}, "")
 	require.Contains(t, node.runCommand(0, "idempotency-key", "status", own, oldKey.String()), "canceled")
 

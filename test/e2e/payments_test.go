@@ -28,13 +28,24 @@ type payer struct {
 	directory, home string
 }
 
-func startPayer(t *testing.T, release int) *payer {
-	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(2, release), Accounts: testAccounts, AssetScale: 2},
+func startPayer(t *testing.T, release int) *payer { return startPayerAtVersion(t, release, release) }
+
+// startKeyedPayer runs the latest release at the last protocol version whose payment IDs are idempotency keys.
+func startKeyedPayer(t *testing.T) *payer { return startPayerAtVersion(t, latestRelease, 5) }
+
+// startPayerAtVersion returns a network whose validators signal no later version than that of its genesis.
+func startPayerAtVersion(t *testing.T, release, version int) *payer {
+	plan := newFastScenario(2, version)
+	plan.Binaries = map[int]string{version: filepath.Base(getReleasePath(release))}
+	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: testAccounts, AssetScale: 2},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	p := &payer{t: t, network: network, directory: t.TempDir(), home: devnet.GetHomeDirectory(network.Directory, 0)}
 	editConfig(t, p.home, func(settings *config.Config) { settings.Statements.IsEnabled = true })
+	if version < release {
+		p.setMaxSignalVersion(protocol.Version(version))
+	}
 	require.NoError(t, network.Start())
 	require.NoError(t, network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
 	p.ledger, err = network.NewClient()
@@ -42,6 +53,12 @@ func startPayer(t *testing.T, release int) *payer {
 	require.NoError(t, keyfile.Create(p.getPath("treasury.key"), loadgen.DeriveKey(0)))
 	require.NoError(t, os.Symlink(getReleasePath(release), p.getPath("nerova")))
 	return p
+}
+
+func (p *payer) setMaxSignalVersion(version protocol.Version) {
+	for index := range p.network.ListEndpoints() {
+		editConfig(p.t, devnet.GetHomeDirectory(p.network.Directory, index), func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = version })
+	}
 }
 
 func (p *payer) getPath(name string) string { return filepath.Join(p.directory, name) }

@@ -19,16 +19,27 @@ import (
 
 func TestReorderedSettlementWithAPlainKeyPaysOnce(t *testing.T) {
 	t.Parallel()
-	p, payers := startPayer(t, latestRelease), []*protocol.PrivateKey{loadgen.DeriveKey(0), loadgen.DeriveKey(1)}
+	p, payers := startKeyedPayer(t), []*protocol.PrivateKey{loadgen.DeriveKey(0), loadgen.DeriveKey(1)}
 	require.NoError(t, keyfile.Create(p.getPath("other.key"), payers[1]))
-	// createDraft writes a signed settlement of 2.00 EUR whose first leg debits payers[firstIndex].
-	createDraft := func(recipient protocol.Address, key protocol.IdempotencyKey, firstIndex int) (path string) {
+	// formatScript returns the script that writes a signed settlement of 2.00 EUR whose first leg debits payers[firstIndex].
+	formatScript := func(binary string, recipient protocol.Address, key protocol.IdempotencyKey, firstIndex int) (script, path string) {
 		formatLeg := func(index int) string {
 			return fmt.Sprintf("%s,%s,EUR,1.00", payers[index].PublicKey().Address(), recipient)
 		}
 		legs, path := writeLines(t, "from,to,asset,amount", formatLeg(firstIndex), formatLeg(1-firstIndex)), fmt.Sprintf("%d-%d.json", recipient[0], firstIndex)
-		p.requireExitCode(0, fmt.Sprintf("nerova transaction create settlement --file %s --idempotency-key %s --signer %s --signer %s --output %s; "+
-			"for key in treasury other; do nerova transaction sign --key $key.key %[5]s; done", legs, key, payers[0].PublicKey(), payers[1].PublicKey(), path))
+		return fmt.Sprintf("%s transaction create settlement --file %s --idempotency-key %s --signer %s --signer %s --output %s; "+
+			"for key in treasury other; do nerova transaction sign --key $key.key %[6]s; done", binary, legs, key, payers[0].PublicKey(), payers[1].PublicKey(), path), path
+	}
+	higherIndex := 0
+	if payers[0].PublicKey().Address().String() < payers[1].PublicKey().Address().String() {
+		higherIndex = 1
+	}
+	script, _ := formatScript("nerova", protocol.Address{5}, protocol.IdempotencyKey{Series: client.GenerateSeries()}, higherIndex)
+	require.Contains(t, p.requireExitCode(2, script), "must debit the lowest debited address, "+payers[1-higherIndex].PublicKey().Address().String())
+	// Release 5 writes both orders.
+	createDraft := func(recipient protocol.Address, key protocol.IdempotencyKey, firstIndex int) (path string) {
+		script, path := formatScript(map[bool]string{true: getReleasePath(5), false: "nerova"}[firstIndex == higherIndex], recipient, key, firstIndex)
+		p.requireExitCode(0, script)
 		return path
 	}
 	const exitCodeKeyConsumed = 6
@@ -70,7 +81,7 @@ func TestReorderedSettlementWithAPlainKeyPaysOnce(t *testing.T) {
 
 func TestSettlementIgnoresAnEqualPaymentIDOfAnotherPayer(t *testing.T) {
 	t.Parallel()
-	p, payers := startPayer(t, latestRelease), []*protocol.PrivateKey{loadgen.DeriveKey(0), loadgen.DeriveKey(1)}
+	p, payers := startKeyedPayer(t), []*protocol.PrivateKey{loadgen.DeriveKey(0), loadgen.DeriveKey(1)}
 	require.NoError(t, keyfile.Create(p.getPath("other.key"), payers[1]))
 	recipient, lines := protocol.Address{1}, []string{"from,to,asset,amount"}
 	for _, key := range payers {

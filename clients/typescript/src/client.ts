@@ -197,9 +197,7 @@ export class Client {
       // If its own read of the consumed key is denied, #cancelSelectedKey selects the canceled key of the ID.
       const secondResult = await this.#cancelSelectedKey(paymentId, payment, signers);
       if (secondResult.isPaid) return secondResult;
-      throw new PaymentConsumedError(
-        new Error("the key of release 4 is consumed, but a second read of that key failed"),
-      );
+      throw new OutcomeUnknownError("the key of release 4 is consumed, but a second read of that key failed");
     });
   }
 
@@ -444,7 +442,9 @@ export class Client {
     const consumer = await this.getKeyStatus(account, payment.idempotencyKey)
       .then(({ lastWriteHeight }) => fetchConsumer(this.#pool, keyed, lastWriteHeight))
       .catch((cause) => {
-        throw new PaymentConsumedError(cause);
+        // Any other failure may hide a conflict that a repetition would show.
+        if (isHistoryMissing(cause)) throw new PaymentConsumedError(cause);
+        throwLookupError(cause);
       });
     if (!hasSameContents(consumer.payment, payment))
       throw new PaymentConflictError(consumer.payment, consumer.receipt);
@@ -463,6 +463,12 @@ export class Client {
       );
     }
   }
+}
+
+/** Reports whether the nodes have pruned a block, or deny it to the token. */
+function isHistoryMissing(error: unknown): boolean {
+  if (error instanceof RefusalError) return error.code === "pruned" || error.code === "not_indexed";
+  return error instanceof ApiError && (error.status === "not_found" || error.status === "permission_denied");
 }
 
 /** Gives the error of a read the meaning of those of submitTransaction. */

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findCancelAsset } from "../src/cancels.js";
 import { bytesToHex, concatBytes, encodeShort } from "../src/encoding.js";
-import { Client, PaymentConsumedError } from "../src/index.js";
+import { Client, OutcomeUnknownError } from "../src/index.js";
 import { deriveAddress, formatAddress, parseAddress } from "../src/keys.js";
 import { computeAssetKey, computeBalanceKey } from "../src/state.js";
 import { FakeNetwork, generateSigner } from "./fake-nodes.js";
@@ -62,7 +62,7 @@ test("a cancel does not report canceled after it saw a consumed key of release 4
   ];
   await assert.rejects(
     client.cancelPayment("swap", { type: "settlement", legs }, [signer]),
-    PaymentConsumedError,
+    OutcomeUnknownError,
   );
   assert.equal(readCount, 3);
 });

@@ -335,10 +335,11 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     assert.equal((await client.payOnce("trade-2", trade, [high, low])).status, "canceled");
     assert.equal(await getPayeeBalance(), balance + 36n);
 
-    context.mock.method(NodeConnection.prototype, "fetchBlocks", () =>
-      Promise.reject(new ApiError("not_found", "pruned")),
-    );
+    let blockError = new ApiError("not_found", "pruned");
+    context.mock.method(NodeConnection.prototype, "fetchBlocks", () => Promise.reject(blockError));
     await assert.rejects(client.payOnce("inv-1", transfer, [issuer]), PaymentConsumedError);
+    blockError = new ApiError("unauthenticated", "token is revoked");
+    await assert.rejects(client.payOnce("inv-1", transfer, [issuer]), OutcomeUnknownError);
   });
 
   await context.test("release 4 cannot repeat a payment ID", async () => {

@@ -19,6 +19,9 @@ import (
 // minBlockMessageSize holds the certified header of protocol.MaxValidators.
 const minBlockMessageSize = 128 << 10
 
+// maxLookupBlockCount is the longest range of committed blocks that counts as a lookup.
+const maxLookupBlockCount = 16
+
 // StreamBlocks implements nerovav1connect.LedgerServiceHandler. It reads the
 // next block only after the client has accepted the previous one.
 func (s *service) StreamBlocks(
@@ -39,9 +42,7 @@ func (s *service) StreamBlocks(
 	case maxMessageSize < minBlockMessageSize:
 		return newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "max_message_size is %d, expected 0 or at least %d", maxMessageSize, minBlockMessageSize))
 	}
-	// One committed header costs no more than a unary read, and a client with a checkpoint needs it for any call.
-	isHeaderLookup := request.GetHeadersOnly() && firstHeight == lastHeight && lastHeight <= s.backend.GetLastHeader().Header.Height
-	if streams := &getQuota(ctx).blockStreams; !isHeaderLookup {
+	if streams := s.selectStreamQuota(ctx, firstHeight, lastHeight, request.GetHeadersOnly()); streams != nil {
 		if streams.acquire(1) == 0 {
 			return newRefusalError(newOverloadRefusal(streams.limit, "block streams"))
 		}
@@ -55,6 +56,19 @@ func (s *service) StreamBlocks(
 		if err != nil || height == lastHeight {
 			return s.convertError(ctx, err)
 		}
+	}
+}
+
+// selectStreamQuota keeps a client's subscriptions, which never end, from displacing the lookups that decide its
+// payments. It returns nil for one committed header, which costs no more than a unary read.
+func (s *service) selectStreamQuota(ctx context.Context, firstHeight, lastHeight uint64, isHeaderOnly bool) *nonblockingSemaphore {
+	switch {
+	case lastHeight > s.backend.GetLastHeader().Header.Height || lastHeight-firstHeight >= maxLookupBlockCount:
+		return &getQuota(ctx).blockStreams
+	case isHeaderOnly && firstHeight == lastHeight:
+		return nil
+	default:
+		return &getQuota(ctx).blockLookups
 	}
 }
 

@@ -15,6 +15,7 @@ type quota struct {
 	memory                       account
 	connections                  connectionAccount
 	inFlight, blockStreams       nonblockingSemaphore
+	blockLookups                 nonblockingSemaphore
 	statementSlots, pageSlots    *semaphore.Weighted
 	fundedGrowth, unfundedGrowth *rate.Limiter
 	cpu                          *cpuAccount
@@ -30,6 +31,7 @@ func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quot
 	return &quota{
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
+		blockLookups: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		fundedGrowth: limits.FundedGrowth.newLimiter(), unfundedGrowth: limits.UnfundedGrowth.newLimiter(),
 		pageSlots:      semaphore.NewWeighted(int64(limits.MaxParallelism)),
 		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
