@@ -22,4 +22,19 @@ No rule in the client can be right. Let run A send a row and lose its connection
 | Sign several nonces for each row, and pick one at random | It multiplies the signatures, changes the format, and two runs can still pick the same. |
 | Let only the creator's state directory report `paid` | If another machine pays, as usual, no run reports the payment. |
 
-**Tests.** `TestRunsOfOneApprovalOnOneMachineReportOneNewPayment`, `TestMovedStateDirectoryKeepsAClaimWithoutAReceipt` and `TestConcurrentClaimsGiveEachTransactionOneOwner`. For two machines, `TestTwoRunsOfOneApprovalReportOneNewPayment` is expected to fail.
+**Tests.** `TestRunsOfOneApprovalOnOneMachineReportOneNewPayment`, `TestMovedStateDirectoryKeepsAClaimWithoutAReceipt` and `TestConcurrentClaimsGiveEachTransactionOneOwner`.
+
+## Release 6: an election on the ledger
+
+The argument above rules out that exactly one run always reports a row. It does not rule out *at most one*, and it assumes that runs can send nothing but the payments.
+
+| Option | Result |
+|---|---|
+| No run of an approval reports a new payment | The usual single run loses its totals. |
+| Only the creator's home reports | The same for every approval that another machine pays. |
+| An unsigned tag of the submitter in the transaction | Needs a new transaction format, and receipts do not cover it. |
+| 24 presigned cancels of unused keys in each window, of which a machine commits a random 12 | Chosen. A single run is always elected, and two machines only if they draw the same half, once in 2.7 million. |
+
+A machine wins if no other marker precedes its last one. If the markers of two machines interleave in a block, neither wins, and both report `paid_by_approval`. The election costs one block, one state entry, and 24 signatures for each signer and window, as many as 12 rows. Signers need release 6. The claims remain, because they divide the rows exactly among the runs of one machine.
+
+`TestTwoRunsOfOneApprovalReportOneNewPayment` is now an ordinary test. It expects `paid` from the machine that sent first and `paid_by_approval` from the other.

@@ -54,7 +54,7 @@ func (r paymentFileReport) addClosedRows(err, conflicts error) error {
 		consumed = errors.Join(consumed, fmt.Errorf("%d rows are consumed: their IDs are paid, and no listed node shows with which contents; "+
 			"add an archive to --node", r.ConsumedCount))
 	}
-	if err == nil && consumed != nil && r.PaidCount+r.PaidEarlierCount+r.ConsumedCount == r.RowCount {
+	if err == nil && consumed != nil && r.PaidCount+r.PaidByApprovalCount+r.PaidEarlierCount+r.ConsumedCount == r.RowCount {
 		return &exitError{code: exitKeyConsumed, cause: consumed}
 	}
 	return errors.Join(err, consumed)
@@ -86,6 +86,7 @@ func (r paymentFileReport) writeText(w io.Writer) {
 		}
 	}
 	writeField("Paid earlier", r.PaidEarlierCount)
+	writeField("Paid by the approval, which another machine uses too", r.PaidByApprovalCount)
 	writeField("Conflicts", r.ConflictCount)
 	writeField("Consumed", r.ConsumedCount)
 	writeField("Canceled", r.CanceledCount)

@@ -20,7 +20,7 @@ import (
 func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 	t.Parallel()
 	const exitCodeKeyConsumed, exitCodeConflict = 6, 7
-	p := startPayer(t, latestRelease)
+	p := startKeyedPayer(t)
 	output := p.requireExitCode(0, extractShellBlocks(t, "exactly-once.md"))
 	require.Regexp(t, `(?s)paid by an earlier transaction.* open .* canceled `, output)
 	landlord, err := keyfile.Load(p.getPath("landlord.key"))
@@ -63,7 +63,7 @@ func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 	t.Parallel()
 	const exitCodeUsage, exitCodeKeyConsumed, exitCodeConflict = 2, 6, 7
-	p, treasury, recipient := startPayer(t, latestRelease), loadgen.DeriveKey(0), protocol.Address{1}
+	p, treasury, recipient := startKeyedPayer(t), loadgen.DeriveKey(0), protocol.Address{1}
 	transfer := " transfer --key treasury.key --asset EUR --to " + recipient.String()
 	pay := "nerova" + transfer
 	require.Regexp(t, "Account: +"+treasury.PublicKey().Address().String(), p.requireExitCode(0, pay+" --amount 1 --payment-id rent"))
@@ -145,7 +145,7 @@ func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 
 func TestCommandsReturnAStoredReceiptWithoutQuorum(t *testing.T) {
 	t.Parallel()
-	p := startPayer(t, latestRelease)
+	p := startKeyedPayer(t)
 	treasury := loadgen.DeriveKey(0).PublicKey()
 	p.requireExitCode(0, "nerova transaction create burn --asset EUR --amount 1 --output burn.json --signer "+treasury.String()+`
 		nerova transaction sign --key treasury.key burn.json; nerova transaction submit burn.json`)

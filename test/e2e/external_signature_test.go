@@ -14,7 +14,7 @@ import (
 func TestExternalSignaturesMustCoverRelease4Cancel(t *testing.T) {
 	t.Parallel()
 	const exitCodeError, sign = 1, "nerova transaction sign draft.json"
-	p, key := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	p, key := startKeyedPayer(t), loadgen.DeriveKey(0)
 	contents := " --asset EUR --amount 1 --payment-id rent --to " + protocol.Address{1}.String()
 	p.requireExitCode(0, fmt.Sprintf("nerova transaction create transfer --output draft.json --signer %s --from %s%s", key.PublicKey(), key.PublicKey().Address(), contents))
 	var report struct {

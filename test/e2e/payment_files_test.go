@@ -50,7 +50,7 @@ func (p *payer) countResults(name, status string) int {
 
 func TestPaymentFilesManual(t *testing.T) {
 	t.Parallel()
-	p := startPayer(t, latestRelease)
+	p := startKeyedPayer(t)
 	output := p.requireExitCode(0, extractShellBlocks(t, "payment-files.md"))
 	require.Contains(t, output, "2500.50 of 2500.50 paid, 0.50 in this run")
 	require.Contains(t, output, "4 rows are paid_earlier")
@@ -66,7 +66,7 @@ func TestPaymentFilesManual(t *testing.T) {
 func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
 	t.Parallel()
 	const rowCount, pay = 10_000, payFileCommand + "payments.csv"
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	p.writeInvoices("payments.csv", recipient, rowCount)
 	for recordIndex := range 5 {
 		p.killAtRecord(pay, recordIndex)
@@ -83,7 +83,7 @@ func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
 func TestCopiesWithoutStatePayEachRowOnce(t *testing.T) {
 	t.Parallel()
 	const rowCount = 2000
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	p.writeInvoices("first.csv", recipient, rowCount)
 	p.requireExitCode(0, "{ head -n 1 first.csv; tail -n +2 first.csv | sort -r; } > second.csv")
 	first, second := p.newShell(payFileCommand+"first.csv"), p.newShell(payFileCommand+"second.csv")
@@ -117,7 +117,7 @@ func TestFileOfAnEarlierReleaseIsRefusedAndFinishedWithRelease5(t *testing.T) {
 	for _, release := range []int{3, 4} {
 		t.Run(fmt.Sprint("release ", release), func(t *testing.T) {
 			t.Parallel()
-			p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+			p, recipient := startKeyedPayer(t), protocol.Address{1}
 			payEarlier := p.getPinnedPayCommand(release) + "may.csv --label may"
 			requireRefusals := func() {
 				for _, command := range []string{payFileCommand, "nerova" + payLegacyFileArguments} {
@@ -155,7 +155,7 @@ func TestFileIsRefusedUntilVersion4IsActive(t *testing.T) {
 func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
 	t.Parallel()
 	const pay = "nerova transfer --key treasury.key --asset EUR --file payments.csv"
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	contents := fmt.Sprintf("payment_id,to,amount,reference\na,%[1]s,1,\"=1+1\x1b[2J\tAmount: 9,00\"\nb,%[1]s,1.000,\n", recipient)
 	require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(contents), 0o600))
 	require.Contains(t, p.requireExitCode(1, pay), `line 3: amount "1.000" is 1 with a decimal point and 1000 with a decimal comma`)
@@ -171,7 +171,7 @@ func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
 func TestTwoApproversSignAFileWithoutANode(t *testing.T) {
 	t.Parallel()
 	const pay = "nerova transfer --asset EUR --id-column reference --file payments.csv"
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	from, signers := " --from "+loadgen.DeriveKey(0).PublicKey().Address().String(), ""
 	for _, name := range []string{"ann", "ben"} {
 		key := protocol.GenerateKey()

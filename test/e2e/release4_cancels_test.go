@@ -18,7 +18,7 @@ import (
 func TestCancelsAndConflictsBesideRelease4AreTrue(t *testing.T) {
 	t.Parallel()
 	const exitCodeError, exitCodeKeyConsumed, exitCodeConflict = 1, 6, 7
-	shared, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	shared, treasury := startKeyedPayer(t), loadgen.DeriveKey(0)
 	oldBinary, fromFlag := getReleasePath(4), " --from "+treasury.PublicKey().Address().String()
 	signerFlags := " --signer " + treasury.PublicKey().String() + fromFlag
 	transfer, createDraft := " transfer --key treasury.key"+fromFlag, " transaction create transfer"+signerFlags

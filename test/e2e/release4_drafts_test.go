@@ -19,7 +19,7 @@ import (
 func TestSettlementFilesOfSeveralBuildsPayOnce(t *testing.T) {
 	t.Parallel()
 	const exitCodeError, exitCodeKeyConsumed = 1, 6
-	shared, oldBinary := startPayer(t, latestRelease), getReleasePath(4)
+	shared, oldBinary := startKeyedPayer(t), getReleasePath(4)
 	shared.requireExitCode(0, "nerova key create other.key")
 	other, err := keyfile.Load(shared.getPath("other.key"))
 	require.NoError(t, err)
@@ -129,7 +129,7 @@ func TestSettlementFilesOfSeveralBuildsPayOnce(t *testing.T) {
 func TestRelease4CannotPayAnIDOfThePinnedBuild(t *testing.T) {
 	t.Parallel()
 	const exitCodeError, exitCodeKeyConsumed, exitCodeConflict = 1, 6, 7
-	shared, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	shared, treasury := startKeyedPayer(t), loadgen.DeriveKey(0)
 	pinnedBinary, keyFlags := getPinnedPath(t), " --key treasury.key --from "+treasury.PublicKey().Address().String()
 	transfer, cancel, create := " transfer"+keyFlags, pinnedBinary+" cancel"+keyFlags, " transaction create transfer --signer "+treasury.PublicKey().String()
 	var recipient protocol.Address

@@ -20,7 +20,7 @@ import (
 func TestReleases4And5PayOnce(t *testing.T) {
 	t.Parallel()
 	const exitCodeError, exitCodeConflict = 1, 7
-	shared, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	shared, treasury := startKeyedPayer(t), loadgen.DeriveKey(0)
 	oldBinary, fromFlag := getReleasePath(4), " --from "+treasury.PublicKey().Address().String()
 	transfer := " transfer --key treasury.key" + fromFlag
 	createDraft := " transaction create transfer --signer " + treasury.PublicKey().String() + fromFlag
@@ -164,7 +164,7 @@ func TestReleases4And5PayOnce(t *testing.T) {
 
 func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 	t.Parallel()
-	p, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0).PublicKey()
+	p, treasury := startKeyedPayer(t), loadgen.DeriveKey(0).PublicKey()
 	signer := " --signer " + treasury.String() + " --from " + treasury.Address().String()
 	repeatWithRelease4 := func(id string, recipient protocol.Address) {
 		p.requireExitCode(0, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --to "+recipient.String()+" --payment-id "+id+" || true")
@@ -204,7 +204,7 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 
 func TestRelease4CannotPayDuringAPayment(t *testing.T) {
 	t.Parallel()
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	signer := &delayedSigner{Signer: loadgen.DeriveKey(0), beforeSigning: sync.OnceFunc(func() {
 		p.requireExitCode(0, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --payment-id race --to "+recipient.String())
 	})}

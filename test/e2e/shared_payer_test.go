@@ -15,7 +15,7 @@ import (
 func TestRecipientStatementMakesACosignerNameThePayer(t *testing.T) {
 	t.Parallel()
 	const exitCodeUsage = 2
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	treasury, cosigner := loadgen.DeriveKey(0).PublicKey(), loadgen.DeriveKey(1).PublicKey()
 	require.NoError(t, keyfile.Create(p.getPath("cosigner.key"), loadgen.DeriveKey(1)))
 	require.NoError(t, keyfile.Create(p.getPath("unrelated.key"), loadgen.DeriveKey(2)))

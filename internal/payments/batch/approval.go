@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	approvalMagic = "nerova-approval-2\n"
-	// firstApprovalMagic starts an approval that has no cancels.
-	firstApprovalMagic = "nerova-approval-1\n"
+	// approvalMagic takes the format of the file.
+	approvalMagic = "nerova-approval-%d\n"
 	// maxSignatureCount bounds one signer's signatures of payments. With those of the cancels they take 256 MB.
 	maxSignatureCount = 2_000_000
 	// expiryStepMs separates the expiries of a row's transactions, so that their windows overlap by a minute.
@@ -30,6 +29,20 @@ const (
 	// minValidityMs leaves 10 s of that overlap for an estimate of block time that is too late.
 	minValidityMs = 50_000
 )
+
+// approvalFormat says which transactions an approval has besides its payments.
+type approvalFormat int
+
+const (
+	// formatPayments has none.
+	formatPayments approvalFormat = iota + 1
+	// formatCancels has a cancel of each row's key of release 4.
+	formatCancels
+	// formatMarkers has those cancels, and the markers of election.go.
+	formatMarkers
+)
+
+func (f approvalFormat) getMagic() []byte { return fmt.Appendf(nil, approvalMagic, f) }
 
 // ApprovalTerms say who pays the rows of an approval, and when.
 type ApprovalTerms struct {
@@ -63,8 +76,7 @@ type Approval struct {
 	proof   *client.ChainProof
 	assets  map[protocol.AssetID]protocol.Asset
 	sums    assetSums
-	// hasCancels is true if each payment has a cancel of its row's key of release 4.
-	hasCancels bool
+	format  approvalFormat
 	// signatures has, for each signer, one for each index of buildBody, and last one of the digest.
 	signatures map[protocol.PublicKey][]protocol.Signature
 }
@@ -80,7 +92,7 @@ func ListAssets(rows []Row) []protocol.AssetID {
 
 // NewApproval returns an unsigned approval of the result of ReadRows, which must have passed CheckOpenIDs.
 func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
-	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, hasCancels: true, signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, format: formatMarkers, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	return a, a.verifyContents()
 }
 
@@ -88,7 +100,7 @@ func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Ap
 func (a *Approval) verifyContents() error {
 	if a.ValidFromMs >= a.ExpiryMs || a.ExpiryMs > math.MaxInt64 || len(a.rows) == 0 || len(a.Signers) == 0 {
 		return errors.New("an approval needs a row, a signer, and an expiry after its start")
-	} else if maxCount := uint64(maxSignatureCount / len(a.rows)); a.countWindows() > maxCount {
+	} else if maxCount := uint64(maxSignatureCount / max(len(a.rows), markerCount)); a.countWindows() > maxCount {
 		return fmt.Errorf("an approval of %d rows can be valid for at most %d minutes: split the file, or set --valid-from and --expires closer together",
 			len(a.rows), maxCount*expiryStepMs/60_000)
 	}
@@ -118,18 +130,27 @@ func (a *Approval) countWindows() uint64 { return (a.ExpiryMs-a.ValidFromMs-1)/e
 
 func (a *Approval) countPayments() int { return int(a.countWindows()) * len(a.rows) }
 
-func (a *Approval) countTransactions() int {
-	if a.hasCancels {
+func (a *Approval) hasCancels() bool { return a.format == formatCancels || a.format == formatMarkers }
+
+func (a *Approval) hasMarkers() bool { return a.format >= formatMarkers }
+
+// countRowTransactions returns the index of the first marker.
+func (a *Approval) countRowTransactions() int {
+	if a.hasCancels() {
 		return 2 * a.countPayments()
 	}
 	return a.countPayments()
 }
 
-func (a *Approval) encodeContents() codec.Writer {
-	w := codec.Writer(approvalMagic)
-	if !a.hasCancels {
-		w = codec.Writer(firstApprovalMagic)
+func (a *Approval) countTransactions() int {
+	if a.hasMarkers() {
+		return a.countRowTransactions() + int(a.countWindows())*markerCount
 	}
+	return a.countRowTransactions()
+}
+
+func (a *Approval) encodeContents() codec.Writer {
+	w := codec.Writer(a.format.getMagic())
 	a.Genesis.EncodeTo(&w)
 	a.Account.EncodeTo(&w)
 	codec.WriteList(&w, a.Signers)
@@ -164,11 +185,14 @@ func (a *Approval) Encode() []byte {
 // verifies only the signature of the digest, and leaves those of the transactions to the nodes.
 func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 	contents, isValid := checksum.Strip(encoded)
-	hasCancels := bytes.HasPrefix(contents, []byte(approvalMagic))
-	if !isValid || (!hasCancels && !bytes.HasPrefix(contents, []byte(firstApprovalMagic))) {
-		return nil, errors.New("not an approval file, or a damaged one")
+	format := formatMarkers
+	for format >= formatPayments && !bytes.HasPrefix(contents, format.getMagic()) {
+		format--
 	}
-	r, a := codec.NewReader(contents[len(approvalMagic):]), &Approval{hasCancels: hasCancels, signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	if !isValid || format < formatPayments {
+		return nil, errors.New("not an approval file, a damaged one, or one of a later release")
+	}
+	r, a := codec.NewReader(contents[len(format.getMagic()):]), &Approval{format: format, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	a.ApprovalTerms = ApprovalTerms{Genesis: protocol.ReadHash(r), Account: protocol.ReadAddress(r), Signers: readSigners(r), ValidFromMs: r.Uint64(), ExpiryMs: r.Uint64()}
 	a.nonce = r.Uint64()
 	proof, err := codec.Decode(r.Bytes(len(contents)), client.ReadChainProof)
@@ -176,7 +200,7 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 		return Row{line: int(r.Uint32()), id: string(r.ShortBytes()), instruction: readContents(r)}
 	})
 	for _, signer := range a.Signers {
-		a.signatures[signer] = codec.ReadList(r, 2*maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
+		a.signatures[signer] = codec.ReadList(r, 3*maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
 			r.Fill(signature[:])
 			return signature
 		})
@@ -197,11 +221,14 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 	return a, nil
 }
 
-// buildBody returns the transaction at index. The cancels follow the payments, in the same order. The first window is the one that expires last.
+// buildBody returns the transaction at index. The cancels follow the payments, in the same order,
+// and the markers come last. The first window is the one that expires last.
 func (a *Approval) buildBody(index int) protocol.Body {
 	row, window := &a.rows[index%len(a.rows)], index%a.countPayments()/len(a.rows)
 	operation := row.buildOperation()
-	if index >= a.countPayments() {
+	if markerIndex := index - a.countRowTransactions(); markerIndex >= 0 {
+		operation, window = keyed.Cancel{Key: a.deriveMarkerKey(markerIndex % markerCount), Asset: a.rows[0].transfer.Asset}, markerIndex/markerCount
+	} else if index >= a.countPayments() {
 		operation = keyed.Cancel{Key: row.deriveRelease4Key(), Asset: row.transfer.Asset}
 	}
 	return protocol.NewBody(a.Genesis, a.ExpiryMs-uint64(window)*expiryStepMs, a.nonce, payment.AttachAccount(operation, a.Account, a.Signers), a.Signers...)
@@ -302,9 +329,14 @@ func (a *Approval) buildCancel(row *Row, expiryMs uint64) (*protocol.Transaction
 	return a.attachSignatures(a.countPayments() + a.findPaymentIndex(row.key, expiryMs))
 }
 
+// buildMarker requires hasMarkers, every signature and a result of selectExpiry.
+func (a *Approval) buildMarker(index int, expiryMs uint64) (*protocol.Transaction, error) {
+	return a.attachSignatures(a.countRowTransactions() + int((a.ExpiryMs-expiryMs)/expiryStepMs)*markerCount + index)
+}
+
 // hasCancel compares the spelling of the ID too, because release 4's key depends on its letter case.
 func (a *Approval) hasCancel(row *Row) bool {
-	return a.hasCancels && a.hasInstruction(row.instruction) && a.rows[a.indexes[row.key]].id == row.id && a.checkSignatures() == nil
+	return a.hasCancels() && a.hasInstruction(row.instruction) && a.rows[a.indexes[row.key]].id == row.id && a.checkSignatures() == nil
 }
 
 func (a *Approval) findPaymentIndex(key protocol.IdempotencyKey, expiryMs uint64) int {

@@ -122,8 +122,8 @@ func TestChangedApprovalIsRejected(t *testing.T) {
 }
 
 func FuzzDecodeApproval(f *testing.F) {
-	f.Add([]byte(approvalMagic))
-	f.Add(append([]byte(approvalMagic), bytes.Repeat([]byte{1}, 200)...))
+	f.Add(formatMarkers.getMagic())
+	f.Add(append(formatCancels.getMagic(), bytes.Repeat([]byte{1}, 200)...))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		_, err := DecodeApproval(checksum.Append(contents), protocol.Hash{})
 		require.Error(t, err, "no chain proof has a zero genesis hash")
@@ -150,7 +150,7 @@ func TestRelease4CannotRepeatAnApprovedRow(t *testing.T) {
 func TestApprovalOfTheFirstFormatStillPays(t *testing.T) {
 	f := newFixture(t)
 	keys := f.useApproval("a;1")
-	f.options.Approval.hasCancels = false
+	f.options.Approval.format = formatPayments
 	f.signApproval(keys...)
 	require.True(t, bytes.HasPrefix(f.options.Approval.Encode(), []byte("nerova-approval-1\n")))
 	f.requirePaidOnce("a;1")

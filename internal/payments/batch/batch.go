@@ -205,8 +205,10 @@ func (b *Batch) attachAttempts() {
 		if row.attempt = a; a == nil {
 			continue
 		}
-		if a.row = row; a.status == StatusPaid && a.instruction != row.instruction {
+		if a.row = row; a.isPaid() && a.instruction != row.instruction {
 			row.closedKey = b.newConflict(row, a.outcome, b.formatInstruction(a.instruction))
+		} else if a.isPaid() && hasOtherSpelling(a.id, row.id) {
+			row.closedKey = newSpellingConflict(row, a.outcome, a.id)
 		}
 	}
 }

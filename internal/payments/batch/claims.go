@@ -16,7 +16,7 @@ import (
 const claimantFileName = "claimant"
 
 // claimStore selects the one state directory that reports a transaction of an approval as its payment.
-// All runs of an approval send the same bytes, so the ledger cannot distinguish them.
+// It decides among the runs of one user on one machine, which take part in the election as one.
 //
 // Each block has a directory of immutable claims with consecutive numbers. A hard link publishes
 // a claim atomically and fails if its number exists, so a paused run blocks no other.
@@ -72,6 +72,15 @@ func (s claimStore) loadClaimant() (string, error) {
 	}
 	claimant := rand.Text()
 	return claimant, vfs.WriteFileAtomically(s.fs, path, []byte(claimant))
+}
+
+// loadSharedClaimant returns a random ID that all users of the store share.
+func (s claimStore) loadSharedClaimant() (string, error) {
+	if s.directory == "" {
+		return "", fs.ErrNotExist
+	}
+	stored, err := s.loadOrAddClaim(filepath.Join(s.directory, claimantFileName), claim{Claimant: rand.Text()})
+	return stored.Claimant, err
 }
 
 // loadOrAddClaim returns the claim at path, which becomes proposed if there is none.

@@ -33,7 +33,7 @@ func TestMovedStateDirectoryKeepsAClaimWithoutAReceipt(t *testing.T) {
 	f.signApproval(f.useApproval("a;1")...)
 	f.requireStatuses("paid", "a;1")
 	// A crash between the claim and the record of the receipt leaves this state.
-	require.NoError(t, f.disk.Remove(newJournal(f.options).getRecordPath(1)))
+	require.NoError(t, f.disk.Remove(newJournal(f.options).getRecordPath(2)))
 	require.NoError(t, f.disk.Rename(f.options.Paths.StateDirectory, "/files/moved"))
 	f.options.Paths.StateDirectory = "/files/moved"
 	f.requireStatuses("paid", "a;1")

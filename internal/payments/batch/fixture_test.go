@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -193,20 +194,24 @@ func (f *fixture) payFile(rows ...string) (Summary, error) {
 
 func (f *fixture) runBatch(b *Batch) (Summary, error) {
 	defer b.Close()
+	err := f.runWhileCommitting(func(ctx context.Context) error {
+		if err := b.Run(ctx); err != nil {
+			return err
+		}
+		return b.CloseRelease4Keys(ctx)
+	})
+	return b.Summarize(), err
+}
+
+func (f *fixture) runWhileCommitting(run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	done := make(chan error)
-	go func() {
-		err := b.Run(ctx)
-		if err == nil {
-			err = b.CloseRelease4Keys(ctx)
-		}
-		done <- err
-	}()
+	go func() { done <- run(ctx) }()
 	for {
 		select {
 		case err := <-done:
-			return b.Summarize(), err
+			return err
 		case <-time.After(2 * time.Millisecond):
 			f.commitBlock()
 		}
@@ -276,6 +281,11 @@ func (f *fixture) pruneBlocks() {
 
 // leaveUnknown signs the rows, and no block receives them. It returns the last transaction sent.
 func (f *fixture) leaveUnknown(rows ...string) *protocol.Transaction {
+	if f.options.Approval != nil {
+		b, err := f.openFile(rows...)
+		require.NoError(f.t, err)
+		require.NoError(f.t, errors.Join(f.runWhileCommitting(b.runElection), b.Close()))
+	}
 	f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
 	f.requireError("unknown_sender", rows...)
 	f.node.SetBehavior(apitest.Behavior{})

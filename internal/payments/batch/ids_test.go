@@ -255,3 +255,11 @@ func TestBegunFileWithLocalMonthsIsCompleted(t *testing.T) {
 	f.requireError("reads as a date", "PRO-19;1", "PRO-20;2", "PRO 19;1")
 	f.requireError("reads as a date", "PRO-19;1", "PRO-20;2", "19. Pro;1")
 }
+
+func TestOtherSpellingOfAnIDThatTheBatchPaidIsAConflict(t *testing.T) {
+	f := newFixture(t)
+	f.requirePaidOnce("E1234abcDEF;1")
+	f.requireStatuses("conflict", "E1234ABCdef;1")
+	require.Contains(t, f.readResultColumn("detail"), `spelling "E1234abcDEF"`)
+	f.requirePaidOnce("E1234abcDEF;1")
+}

@@ -20,6 +20,7 @@ import (
 const (
 	recordReceipts = 2
 	recordSigned   = 7
+	recordElection = 9
 )
 
 const recordSuffix = ".record"
@@ -38,8 +39,10 @@ type attempt struct {
 	row *Row
 }
 
+func (a *attempt) isPaid() bool { return a.status == StatusPaid || a.status == StatusPaidByApproval }
+
 func (a *attempt) mayHavePaid() bool {
-	return a.status == StatusPaid || a.status == StatusUnknown || a.status == StatusConsumed
+	return a.isPaid() || a.status == StatusUnknown || a.status == StatusConsumed
 }
 
 // journal is the durable state of a batch. Each record is a file of its own,
@@ -59,13 +62,15 @@ type journal struct {
 	attempts      []*attempt
 	attemptsByKey map[protocol.IdempotencyKey]*attempt
 	claims        claimStore
+	// isElected has the result of runElection for the nonce of each approval.
+	isElected map[uint64]bool
 }
 
 func newJournal(options Options) *journal {
 	return &journal{
 		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(), account: options.Account,
 		signers: options.listSignerKeys(), isReadOnly: options.IsDryRun, attemptsByKey: map[protocol.IdempotencyKey]*attempt{},
-		claims: newClaimStore(options),
+		claims: newClaimStore(options), isElected: map[uint64]bool{},
 	}
 }
 
@@ -123,8 +128,15 @@ func (j *journal) applyRecord(record []byte) (err error) {
 	case recordReceipts:
 		group := client.ReadReceiptGroup(r)
 		for index := 0; index < len(group) && r.Err() == nil; index++ {
-			j.findAttempt(r, group[index].Body).applyReceipt(group[index].Receipt)
+			a := j.findAttempt(r, group[index].Body)
+			a.applyReceipt(group[index].Receipt)
+			if isElected, isDecided := j.isElected[a.nonce]; isDecided && !isElected && a.status == StatusPaid {
+				a.status = StatusPaidByApproval
+			}
 		}
+	case recordElection:
+		nonce := r.Uint64()
+		j.isElected[nonce] = r.Bool()
 	default:
 		r.Failf("record kind %d belongs to another release", kind)
 	}
@@ -201,6 +213,13 @@ func (j *journal) recordAttempts(rows []*Row, nonce, expiryMs uint64) ([]*attemp
 		attempts[index], row.attempt.row = row.attempt, row
 	}
 	return attempts, nil
+}
+
+func (j *journal) recordElection(nonce uint64, isElected bool) error {
+	w := codec.Writer{recordElection}
+	w.Uint64(nonce)
+	w.Bool(isElected)
+	return j.appendRecord(w)
 }
 
 // recordReceipts writes one record per block. It reorders entries.

@@ -76,7 +76,7 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 // CloseRelease4Keys is client.CloseRelease4Key for each paid, consumed or canceled row. Call it after Run.
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 	// The paid rows come first, because the account has certainly held their assets.
-	rows := append(b.selectRows(StatusPaid, StatusPaidEarlier), b.selectRows(StatusConsumed, StatusCanceled)...)
+	rows := append(b.selectRows(StatusPaid, StatusPaidByApproval, StatusPaidEarlier), b.selectRows(StatusConsumed, StatusCanceled)...)
 	if len(rows) == 0 || b.options.IsDryRun {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
 		return ErrConflict
 	}
 	// A failed cancel must not block the last row. CloseRelease4Keys retries it and returns its error.
-	_ = b.cancelRelease4Keys(ctx, b.selectRows(StatusPaid, StatusPaidEarlier), rows[lastIndex].transfer.Asset)
+	_ = b.cancelRelease4Keys(ctx, b.selectRows(StatusPaid, StatusPaidByApproval, StatusPaidEarlier), rows[lastIndex].transfer.Asset)
 	if err := ctx.Err(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/client"
@@ -132,6 +133,19 @@ func getKeyStatus(closedKey *outcome) keyed.Status {
 
 func (b *Batch) newConflict(row *Row, paid outcome, paidContents string) *outcome {
 	paid.status, paid.detail = StatusConflict, fmt.Sprintf("the ID paid %s, but the row has %s", paidContents, b.formatInstruction(row.instruction))
+	return &paid
+}
+
+// hasOtherSpelling takes IDs with one key. Before payment records, a conversion of a whole ID to one letter case keeps its meaning.
+func hasOtherSpelling(a, b string) bool {
+	isConversion := func(text, source string) bool {
+		return text == strings.ToLower(source) || text == strings.ToUpper(source)
+	}
+	return a != b && !isConversion(a, b) && !isConversion(b, a)
+}
+
+func newSpellingConflict(row *Row, paid outcome, paidID string) *outcome {
+	paid.status, paid.detail = StatusConflict, fmt.Sprintf("the ID was paid with the spelling %q, but the row has %q", paidID, row.id)
 	return &paid
 }
 

@@ -34,6 +34,11 @@ func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
 
 // sendRows gives each of rows a new transaction and waits for the outcomes.
 func (b *Batch) sendRows(ctx context.Context, rows []*Row) error {
+	if len(rows) == 0 {
+		return nil
+	} else if err := b.runElection(ctx); err != nil {
+		return err
+	}
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
 		chunk, approval := rows[start:end], b.options.Approval
 		if approval == nil {

@@ -26,9 +26,11 @@ const (
 	StatusConsumed
 	// StatusCanceled means that no payment with the row's ID can succeed.
 	StatusCanceled
+	// StatusPaidByApproval is StatusPaid for a transaction that another machine may have sent too, and may report as StatusPaid.
+	StatusPaidByApproval
 )
 
-var statusNames = [...]string{"not_sent", "unknown", "failed", "paid", "paid_earlier", "conflict", "consumed", "canceled"}
+var statusNames = [...]string{"not_sent", "unknown", "failed", "paid", "paid_earlier", "conflict", "consumed", "canceled", "paid_by_approval"}
 
 func (s Status) String() string { return statusNames[s] }
 

@@ -12,15 +12,16 @@ type Summary struct {
 	RowCount  int `json:"row_count"`
 	PaidCount int `json:"paid_count"`
 	// NewlyPaidCount is the part of PaidCount that this run paid.
-	NewlyPaidCount   int          `json:"newly_paid_count"`
-	PaidEarlierCount int          `json:"paid_earlier_count"`
-	ConflictCount    int          `json:"conflict_count"`
-	ConsumedCount    int          `json:"consumed_count"`
-	CanceledCount    int          `json:"canceled_count"`
-	FailedCount      int          `json:"failed_count"`
-	UnknownCount     int          `json:"unknown_count"`
-	NotSentCount     int          `json:"not_sent_count"`
-	Totals           []AssetTotal `json:"totals"`
+	NewlyPaidCount      int          `json:"newly_paid_count"`
+	PaidEarlierCount    int          `json:"paid_earlier_count"`
+	PaidByApprovalCount int          `json:"paid_by_approval_count"`
+	ConflictCount       int          `json:"conflict_count"`
+	ConsumedCount       int          `json:"consumed_count"`
+	CanceledCount       int          `json:"canceled_count"`
+	FailedCount         int          `json:"failed_count"`
+	UnknownCount        int          `json:"unknown_count"`
+	NotSentCount        int          `json:"not_sent_count"`
+	Totals              []AssetTotal `json:"totals"`
 }
 
 // AssetTotal sums the rows of one asset, in its decimals.
@@ -43,7 +44,7 @@ func (b *Batch) Summarize() Summary {
 	counts := b.countRows()
 	summary := Summary{
 		RowCount: len(b.rows), PaidCount: counts[StatusPaid], PaidEarlierCount: counts[StatusPaidEarlier], ConflictCount: counts[StatusConflict],
-		ConsumedCount: counts[StatusConsumed], CanceledCount: counts[StatusCanceled],
+		PaidByApprovalCount: counts[StatusPaidByApproval], ConsumedCount: counts[StatusConsumed], CanceledCount: counts[StatusCanceled],
 		FailedCount: counts[StatusFailed], UnknownCount: counts[StatusUnknown], NotSentCount: counts[StatusNotSent],
 	}
 	all, paid, newlyPaid := assetSums{}, assetSums{}, assetSums{}
