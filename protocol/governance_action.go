@@ -23,11 +23,15 @@ const (
 	ActionSetIssuer        ActionKind = 8
 	// ActionAuthorizeBurn needs protocol version 5.
 	ActionAuthorizeBurn ActionKind = 9
+	// ActionSetPaymentRetention needs protocol version 6.
+	ActionSetPaymentRetention ActionKind = 10
 )
 
 // getFirstVersion returns the protocol version that introduced the kind.
 func (k ActionKind) getFirstVersion() Version {
 	switch {
+	case k >= ActionSetPaymentRetention:
+		return 6
 	case k >= ActionAuthorizeBurn:
 		return 5
 	case k >= ActionUpdateParameters:
@@ -63,6 +67,8 @@ func readAction(r *codec.Reader) Action {
 		return SetIssuer{Asset: AssetID(r.Uint32()), Issuer: ReadAddress(r)}
 	case ActionAuthorizeBurn:
 		return ReadAuthorizeBurn(r)
+	case ActionSetPaymentRetention:
+		return SetPaymentRetention{RetentionMs: r.Uint64()}
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil

@@ -38,6 +38,8 @@ const (
 	DomainNotice       Domain = 26
 	DomainStateStripe  Domain = 32
 	DomainAsset        Domain = 33
+	// DomainPaymentContents exists from protocol version 6.
+	DomainPaymentContents Domain = 34
 )
 
 // HashSize is the length of a Hash in bytes.

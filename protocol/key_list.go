@@ -35,10 +35,22 @@ func (l *KeyList) AddSignersKey(account *Address) { l.AddKey(KeySigners, account
 
 // AddKey adds ComputeStateKey(kind, identifier...).
 func (l *KeyList) AddKey(kind KeyKind, identifier ...[]byte) {
-	l.preimages = append(l.preimages, keyPreimage{})
-	if l.preimages[len(l.preimages)-1].encode(kind, identifier); len(l.preimages) == derivationBatchSize {
+	if len(l.preimages) == derivationBatchSize {
 		l.ComputeKeys()
 	}
+	l.preimages = append(l.preimages, keyPreimage{})
+	l.preimages[len(l.preimages)-1].encode(kind, identifier)
+}
+
+// AttachRecordSuffix replaces the end of a key by RecordKeySuffix. It must directly follow the AddKey of that key.
+func (l *KeyList) AttachRecordSuffix() { l.preimages[len(l.preimages)-1].isRecord = true }
+
+// AddComputedKey adds a key that needs no derivation.
+func (l *KeyList) AddComputedKey(key Hash) {
+	if len(l.preimages) > 0 {
+		l.ComputeKeys()
+	}
+	l.keys = append(l.keys, key)
 }
 
 // ComputeKeys returns all added keys in order.
@@ -51,7 +63,7 @@ func (l *KeyList) ComputeKeys() []Hash {
 	added := l.keys[len(l.keys):l.Len()]
 	ComputeHashes(DomainStateKey, messages[:len(added)], added)
 	for index := range added {
-		l.preimages[index].applyPrefix(&added[index])
+		l.preimages[index].convertToKey(&added[index])
 	}
 	l.keys, l.preimages = l.keys[:l.Len()], l.preimages[:0]
 	return l.keys

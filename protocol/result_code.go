@@ -40,6 +40,20 @@ const (
 	ResultPaused ResultCode = 14
 	// ResultNotFrozen means that a burn of a frozen balance names one that is not frozen.
 	ResultNotFrozen ResultCode = 15
+	// ResultAlreadyPaid means that an earlier payment with the same ID and contents succeeded.
+	ResultAlreadyPaid ResultCode = 16
+	// ResultPaymentConflict means that a payment with the same ID and other contents, or another spelling of the ID, succeeded.
+	ResultPaymentConflict ResultCode = 17
+	// ResultNotMigrated means that a payment ID needs the migration of an account that it debits.
+	ResultNotMigrated ResultCode = 18
+	// ResultMigrated means that an account has migrated, and so accepts no keyed format of version 4.
+	ResultMigrated ResultCode = 19
+	// ResultAccountRequired means that the signer has signed for another account, and so must name the paying one.
+	ResultAccountRequired ResultCode = 20
+	// ResultTooOld means that the creation time is below the watermark. An earlier payment with the ID may have succeeded.
+	ResultTooOld ResultCode = 21
+	// ResultTooNew means that the creation time is more than MaxCreationLeadMs after the block time.
+	ResultTooNew ResultCode = 22
 )
 
 var resultNames = [...]string{
@@ -59,6 +73,13 @@ var resultNames = [...]string{
 	ResultFrozen:              "frozen",
 	ResultPaused:              "paused",
 	ResultNotFrozen:           "not_frozen",
+	ResultAlreadyPaid:         "already_paid",
+	ResultPaymentConflict:     "payment_conflict",
+	ResultNotMigrated:         "not_migrated",
+	ResultMigrated:            "migrated",
+	ResultAccountRequired:     "account_required",
+	ResultTooOld:              "too_old",
+	ResultTooNew:              "too_new",
 }
 
 func (c ResultCode) String() string {

@@ -34,12 +34,26 @@ const (
 	KeyProposerRecord KeyKind = 20
 	// KeyGovernanceAccounts has at most one entry, at ComputeSystemKey, from protocol version 5.
 	KeyGovernanceAccounts KeyKind = 21
+	// KeyAccountFlags exists from protocol version 6.
+	KeyAccountFlags KeyKind = 22
+	// KeyPaymentPolicy has at most one entry, at ComputeSystemKey, from protocol version 6.
+	KeyPaymentPolicy KeyKind = 23
 )
+
+// accountFlagsKeyPrefix starts every key of KeyAccountFlags. Each payment with an ID reads
+// one, and a subtree of their own stays cached where pages among the balances would not.
+const accountFlagsKeyPrefix = "\xff\xff\xff\xfe"
+
+// RecordKeySuffix ends the state key of every payment record, from protocol version 6. Any
+// other key ends with 16 bytes of a hash, so a scan recognizes records, and pruning deletes no balance.
+const RecordKeySuffix = "payment record\x00\x06"
 
 // keyPreimage is a KeyKind followed by an identifier.
 type keyPreimage struct {
 	bytes [63]byte
 	size  uint8
+	// isRecord replaces the end of the key by RecordKeySuffix.
+	isRecord bool
 }
 
 func (p *keyPreimage) encode(kind KeyKind, identifier [][]byte) {
@@ -51,10 +65,15 @@ func (p *keyPreimage) encode(kind KeyKind, identifier [][]byte) {
 
 func (p *keyPreimage) getBytes() []byte { return p.bytes[:p.size] }
 
-// applyPrefix turns the hash of the preimage into its key.
-func (p *keyPreimage) applyPrefix(hash *Hash) {
-	if KeyKind(p.bytes[0]) == KeySigners {
+// convertToKey turns the hash of the preimage into its key.
+func (p *keyPreimage) convertToKey(hash *Hash) {
+	switch kind := KeyKind(p.bytes[0]); {
+	case kind == KeySigners:
 		copy(hash[:], SignersKeyPrefix)
+	case kind == KeyAccountFlags:
+		copy(hash[:], accountFlagsKeyPrefix)
+	case p.isRecord:
+		copy(hash[HashSize-len(RecordKeySuffix):], RecordKeySuffix)
 	}
 }
 
@@ -63,7 +82,7 @@ func ComputeStateKey(kind KeyKind, identifier ...[]byte) Hash {
 	var preimage keyPreimage
 	preimage.encode(kind, identifier)
 	key := ComputeHash(DomainStateKey, preimage.getBytes())
-	preimage.applyPrefix(&key)
+	preimage.convertToKey(&key)
 	return key
 }
 

@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -15,7 +16,7 @@ import (
 type readFunc func(d *Decoder, r *codec.Reader) Payment
 
 // readers has the operations of accounts, each of which can be delegated.
-var readers = map[protocol.Format]readFunc{
+var readers = addRecordedReaders(map[protocol.Format]readFunc{
 	protocol.Transfer{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
 		return d.newCredit("transfer", &d.sender, protocol.ReadTransfer(r))
 	},
@@ -66,10 +67,10 @@ var readers = map[protocol.Format]readFunc{
 		burn := account.ReadBurnFrozen(r)
 		return Payment{Kind: "burn_frozen", Legs: []Leg{{From: &burn.Holder, Asset: burn.Asset, Amount: burn.Amount}}}
 	},
-}
+})
 
 // delegatedFormats wrap an operation of readers.
-var delegatedFormats = []protocol.Format{account.Delegated{}.Format(), {Version: 5, Kind: account.KindDelegated}}
+var delegatedFormats = []protocol.Format{account.Delegated{}.Format(), {Version: 5, Kind: account.KindDelegated}, {Version: 6, Kind: account.KindDelegated}}
 
 // systemKinds names the operations of validators, whose payloads are not decoded.
 var systemKinds = map[protocol.Format]string{
@@ -82,6 +83,9 @@ var systemKinds = map[protocol.Format]string{
 	account.DelegatedGovernance{}.Format():               "governance",
 	{Version: 5, Kind: protocol.KindPropose}:             "propose",
 	{Version: 5, Kind: protocol.KindDelegatedGovernance}: "governance",
+	{Version: 6, Kind: protocol.KindPropose}:             "propose",
+	{Version: 6, Kind: protocol.KindDelegatedGovernance}: "governance",
+	record.Prune{}.Format():                              "prune",
 }
 
 // findReader returns nil unless format is an operation of accounts.

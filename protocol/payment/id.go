@@ -1,8 +1,6 @@
 package payment
 
 import (
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,17 +9,12 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/settlement"
 )
 
 // MaxIDLength is the greatest number of characters of an ID.
-const MaxIDLength = 140
-
-// The prefixes of the hash inputs must never change, or an ID would be paid again.
-const (
-	idDomain         = "nerova-payment-id-2"
-	release4IDDomain = "nerova-payment-id-1"
-)
+const MaxIDLength = record.MaxIDLength
 
 // The parts of a value that spreadsheets convert, in lower case.
 const (
@@ -40,7 +33,6 @@ func formatDatePattern(month string) string {
 }
 
 var (
-	idSyntax      = regexp.MustCompile(`^[0-9A-Za-z]( ?[!-~])*$`)
 	integerSyntax = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
 	numberSyntax  = regexp.MustCompile(`^` + numberPattern + `$`)
 	dateSyntax    = regexp.MustCompile(`^((` + numericDatePattern + `|` + formatDatePattern(monthPattern) + `)([ t]` + timePattern + `)?|` + timePattern + `)$`)
@@ -54,16 +46,11 @@ type ID struct{ lowerCase string }
 // invisible characters, and values that a spreadsheet converts when it saves a file.
 func ParseID(text string) (ID, error) {
 	const prefixAdvice = `which a spreadsheet would respell: unless release 4 has paid it, add a prefix such as "inv-"`
+	if err := record.ValidateID(text); err != nil {
+		return ID{}, err
+	}
 	lowerCase := strings.ToLower(text)
 	switch {
-	case text == "":
-		return ID{}, errors.New("payment ID is empty")
-	case len(text) > MaxIDLength:
-		return ID{}, fmt.Errorf("payment ID %.40q has %d bytes, maximum is %d", text, len(text), MaxIDLength)
-	case text != strings.TrimSpace(text):
-		return ID{}, fmt.Errorf("payment ID %q starts or ends with white space", text)
-	case !idSyntax.MatchString(text):
-		return ID{}, fmt.Errorf("payment ID %+q must start with a letter or a digit, and have only printable ASCII characters and single spaces", text)
 	case dateSyntax.MatchString(lowerCase):
 		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, %s", text, prefixAdvice)
 	case numberSyntax.MatchString(lowerCase) && !integerSyntax.MatchString(lowerCase):
@@ -73,17 +60,12 @@ func ParseID(text string) (ID, error) {
 }
 
 // Key returns the idempotency key of the payment, whatever its contents are.
-func (id ID) Key() protocol.IdempotencyKey { return hashToKey([]byte(idDomain + id.lowerCase)) }
+func (id ID) Key() protocol.IdempotencyKey { return record.DeriveKey(id.lowerCase) }
 
 // DeriveRelease4Key returns the key with which the clients of release 4 paid operation
 // and reference under idText, whose letter case matters. operation is as in AttachDetails.
 func DeriveRelease4Key(idText string, operation protocol.Operation, reference string) protocol.IdempotencyKey {
-	w := codec.Writer(release4IDDomain)
-	w.Bytes([]byte(idText))
-	w.Uint8(uint8(operation.Format().Kind))
-	w.Bytes(codec.Encode(operation))
-	w.Bytes([]byte(reference))
-	return hashToKey(w)
+	return record.DeriveRelease4Key(idText, operation.Format().Kind, codec.Encode(operation), reference)
 }
 
 // BuildOperation returns the transfer, mint, burn or settlement of p without its details, or nil for another kind.
@@ -119,10 +101,4 @@ func (p Payment) HasRelease4ID(idText string) bool {
 // To select the key that a cancel must carry, pass keyed.StatusCanceled as idStatus.
 func PrefersRelease4Key(release4Status, idStatus keyed.Status) bool {
 	return release4Status == keyed.StatusConsumed || release4Status == keyed.StatusCanceled && idStatus == keyed.StatusOpen
-}
-
-func hashToKey(input []byte) (key protocol.IdempotencyKey) {
-	digest := sha256.Sum256(input)
-	copy(key.Series[:], digest[:])
-	return key
 }

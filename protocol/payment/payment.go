@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 )
 
@@ -36,15 +37,23 @@ type Payment struct {
 	Kind      string
 	Legs      []Leg
 	Reference string
-	// Key is the idempotency key of a payment or a cancel, or zero.
+	// Key is the idempotency key of a payment or a cancel, or zero. If ID is set, it is the key of that ID.
 	Key protocol.IdempotencyKey
+	// ID, MessageDigest and CreatedMs are those of record.Details, and zero before protocol version 6.
+	ID            string
+	MessageDigest protocol.Hash
+	CreatedMs     uint64
+	// HasRecordFormat means that this is a payment or a cancel of protocol version 6.
+	HasRecordFormat bool
 	// Account is the account for which the signers act, and to which Key belongs.
-	// It is zero in the operations of validators.
+	// It is the lowest debited address in a settlement with an ID, and zero in the operations of validators.
 	Account protocol.Address
 	// NewSigners is nil unless Kind is "set_signers".
 	NewSigners *protocol.SignerSet
 	// Restriction is nil unless Kind is "freeze", "unfreeze", "pause" or "unpause".
 	Restriction *Restriction
+	// Migration is nil unless Kind is "migrate".
+	Migration *record.Migrate
 }
 
 // Restriction names the payments that an issuer blocks or allows.
@@ -103,6 +112,9 @@ func (d *Decoder) DecodePayload(format protocol.Format, payload []byte, signer p
 		return Payment{}, err
 	}
 	decoded.Account = d.sender
+	if decoded.ID != "" && decoded.Kind == "settlement" {
+		decoded.Account = record.FindOwner(decoded.ListAuthorizingAccounts())
+	}
 	return decoded, nil
 }
 

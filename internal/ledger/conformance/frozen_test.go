@@ -80,6 +80,6 @@ func TestGeneratedChainCoversEveryVersionAndFailure(t *testing.T) {
 	require.Equal(t, formatVersions, succeededVersions)
 	require.Subset(t, codes, []protocol.ResultCode{
 		protocol.ResultInsufficientFunds, protocol.ResultOverflow, protocol.ResultUnknownAsset, protocol.ResultUnauthorized,
-		protocol.ResultKeyConsumed, protocol.ResultKeyCanceled,
+		protocol.ResultKeyConsumed, protocol.ResultKeyCanceled, protocol.ResultNotMigrated, protocol.ResultMigrated,
 	})
 }

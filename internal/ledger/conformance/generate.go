@@ -58,6 +58,7 @@ var transactionGenerators = map[protocol.Version]func(*generator) *protocol.Tran
 	3: generateSettlement,
 	4: generateKeyedPayment,
 	5: generateFrozenBurnStep,
+	6: generateRecordOperation,
 }
 
 // GenerateChain returns a pseudorandom chain with successful and failed

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/ledger/conservation"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
@@ -27,6 +28,12 @@ type scenarioPart struct {
 // it repeats the name of the part that it replaces.
 var scenarioParts = []scenarioPart{
 	// These parts need the validators and the balances of the genesis.
+	{6, "migration", runMigration},
+	{6, "payment records", runPaymentRecords},
+	{6, "recorded settlements", runRecordedSettlements},
+	{6, "delegate marks", runDelegateMarks},
+	{6, "dated records", runDatedRecords},
+	{6, "invalid record operations", runInvalidRecordOperations},
 	{5, "settlement count", runSettlementCount},
 	{5, "frozen burns", runFrozenBurns},
 	{5, "invalid frozen burns", runInvalidFrozenBurns},
@@ -55,6 +62,7 @@ var scenarioParts = []scenarioPart{
 	{4, "cancellation", runCancellation},
 	{4, "keyed issuance and settlements", runKeyedIssuanceAndSettlements},
 	{4, "invalid keyed payments", runInvalidKeyedPayments},
+	{6, "recorded issuance", runRecordedIssuance},
 	{4, "parameter updates", runParameterUpdates},
 	{4, "rescheduling", runRescheduling},
 	{4, "asset table", runAssetTable},
@@ -102,6 +110,7 @@ func recordScenario(t *testing.T, registry *rules.Registry, version protocol.Ver
 	// The 40 accounts make the state larger than one trie leaf.
 	chain, err := NewChain(registry, version, []uint64{5, 3, 1, 1, 2}, 40)
 	require.NoError(t, err)
+	chain.removePaymentPolicy(t)
 	for _, part := range selectScenarioParts(version) {
 		part.run(&scenario{Chain: chain, t: t})
 	}
@@ -136,6 +145,7 @@ func (s *scenario) commitBlock(name string, modifiers ...func(*rules.Input)) {
 	for _, modify := range modifiers {
 		modify(&input)
 	}
+	s.requireConservation(input)
 	execution, err := s.AppendBlock(name, input)
 	require.NoError(s.t, err, name)
 	var actualCodes []string
@@ -148,6 +158,15 @@ func (s *scenario) commitBlock(name string, modifiers ...func(*rules.Input)) {
 	loaded, err := rules.LoadSystem(s.System.Genesis, s.State)
 	require.NoError(s.t, err, name)
 	require.Equal(s.t, s.System.ListEntries(), loaded.ListEntries(), name)
+}
+
+// requireConservation fails if validators would withhold their votes for the block.
+func (s *scenario) requireConservation(input rules.Input) {
+	s.t.Helper()
+	auditor := conservation.NewAuditor(s.State, input.Transactions, 0)
+	execution, err := s.Registry.Execute(s.System, auditor, input)
+	require.NoError(s.t, err)
+	require.Nil(s.t, auditor.CheckChanges(s.System, &execution.Changes))
 }
 
 // requireInvalidBlock returns the refusal code if a transaction is the cause.

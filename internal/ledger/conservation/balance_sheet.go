@@ -8,12 +8,16 @@ import (
 
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 )
 
 // entry is a state entry that a transaction names.
 type entry struct {
+	// kind may be 0 for an entry that holds no amount.
 	kind  protocol.KeyKind
 	asset protocol.AssetID
 	// readNumber is 1 plus an index in readAmounts, or 0.
@@ -48,6 +52,9 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 			sheet.err = err
 		}
 		sheet.nameEntries(&keyList, &decoded)
+		if transactions[index].Format().Version >= record.Version && err == nil {
+			sheet.nameRecordEntries(&keyList, transactions[index], &decoded)
+		}
 	}
 	keys, named := keyList.ComputeKeys(), sheet.entries
 	sheet.keys, sheet.entries = hashset.NewIn(keys), named[:0]
@@ -74,9 +81,38 @@ func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Paym
 		keys.AddSignersKey(&decoded.Account)
 		s.entries = append(s.entries, entry{kind: protocol.KeySigners})
 	}
-	if !decoded.Key.IsZero() {
+	if !decoded.Key.IsZero() && decoded.ID == "" {
 		keyed.AddStateKey(keys, &decoded.Account, decoded.Key)
 		s.entries = append(s.entries, entry{kind: protocol.KeyIdempotencyRange})
+	}
+}
+
+// nameRecordEntries names what only a format of version 6 may write. None of it holds money.
+func (s *balanceSheet) nameRecordEntries(keys *protocol.KeyList, transaction *protocol.Transaction, decoded *payment.Payment) {
+	switch {
+	case decoded.ID != "":
+		record.AddStateKey(keys, &decoded.Account, decoded.Key.Series)
+	case !decoded.Key.IsZero() && decoded.Kind == "settlement":
+		for _, leg := range decoded.Legs {
+			keyed.AddStateKey(keys, leg.From, decoded.Key)
+		}
+	case decoded.Migration != nil:
+		record.AddFlagsKey(keys, &decoded.Account)
+		for _, series := range decoded.Migration.PaidSeries {
+			keyed.AddStateKey(keys, &decoded.Account, protocol.IdempotencyKey{Series: series})
+		}
+	case decoded.Kind == "prune":
+		for _, locator := range record.ReadPrune(codec.NewReader(transaction.Payload())).Records {
+			keys.AddComputedKey(locator.StateKey())
+		}
+	}
+	if transaction.Format().Kind == account.KindDelegated {
+		for _, delegate := range record.ListDelegates(transaction, nil) {
+			record.AddFlagsKey(keys, &delegate)
+		}
+	}
+	for len(s.entries) < keys.Len() {
+		s.entries = append(s.entries, entry{})
 	}
 }
 

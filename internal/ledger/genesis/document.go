@@ -3,6 +3,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -21,7 +23,9 @@ type Document struct {
 	TimeMs uint64 `json:"time_ms"`
 	protocol.VersionDigest
 	Parameters protocol.Parameters `json:"parameters"`
-	Validators []Validator         `json:"validators"`
+	// PaymentRetentionMs needs protocol version 6. It is 0 for protocol.DefaultPaymentRetentionMs.
+	PaymentRetentionMs uint64      `json:"payment_retention_ms,omitzero"`
+	Validators         []Validator `json:"validators"`
 	// Assets is indexed by protocol.AssetID.
 	Assets    []Asset       `json:"assets"`
 	StateRoot protocol.Hash `json:"state_root"`
@@ -83,10 +87,24 @@ func (d *Document) buildSystem() (*rules.System, error) {
 	if err != nil {
 		return nil, err
 	}
+	policy, err := d.buildPaymentPolicy()
+	if err != nil {
+		return nil, err
+	}
 	return &rules.System{
 		Version: d.Version, RulesDigest: d.Digest, Validators: validators, NextValidators: validators,
-		Parameters: d.Parameters, Assets: assets,
+		Parameters: d.Parameters, Assets: assets, PaymentPolicy: policy,
 	}, nil
+}
+
+func (d *Document) buildPaymentPolicy() (policy protocol.PaymentPolicy, _ error) {
+	if d.Version >= record.Version {
+		policy = protocol.PaymentPolicy{RetentionMs: cmp.Or(d.PaymentRetentionMs, protocol.DefaultPaymentRetentionMs), HasOnlyRecords: true}
+		return policy, protocol.ValidatePaymentRetention(policy.RetentionMs)
+	} else if d.PaymentRetentionMs != 0 {
+		return policy, fmt.Errorf("payment_retention_ms needs protocol_version %d, which is %d", record.Version, d.Version)
+	}
+	return policy, nil
 }
 
 func (d *Document) listAssets() ([]protocol.Asset, error) {

@@ -42,7 +42,8 @@ type Config struct {
 	// HasRestrictions makes a payment fail if its asset is paused or a debited balance is frozen.
 	HasRestrictions bool `json:"has_restrictions,omitzero"`
 	// KeepsGovernanceAccounts lets a validator keep its governance keys when its voting key is rotated.
-	KeepsGovernanceAccounts bool `json:"keeps_governance_accounts,omitzero"`
+	KeepsGovernanceAccounts bool          `json:"keeps_governance_accounts,omitzero"`
+	Payments                PaymentLimits `json:"payments,omitzero"`
 	// IsInRulesDigest makes a build with another Config signal another digest.
 	IsInRulesDigest bool `json:"is_in_rules_digest,omitzero"`
 }
@@ -89,6 +90,15 @@ func NewDecodingLimits() DecodingLimits {
 		MaxSignalVersions: protocol.MaxSignalVersions, MaxProposalActions: protocol.MaxProposalActions,
 		MaxAssetScale: protocol.MaxAssetScale, NamePattern: protocol.NamePattern, AssetCodePattern: protocol.AssetCodePattern,
 	}
+}
+
+// PaymentLimits records the constants of packages protocol and record that apply to payment records.
+type PaymentLimits struct {
+	MaxIDLength        int            `json:"max_id_length"`
+	MaxListSize        int            `json:"max_list_size"`
+	MaxCreationLeadMs  uint64         `json:"max_creation_lead_ms"`
+	DefaultRetentionMs uint64         `json:"default_retention_ms"`
+	RetentionMs        protocol.Range `json:"retention_ms"`
 }
 
 // FormatSamples holds what this build encodes, in hexadecimal, for one value of

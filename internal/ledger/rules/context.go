@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"nerova.example/ledger/internal/ledger/election"
@@ -15,9 +16,10 @@ import (
 type Context struct {
 	Height uint64
 
-	timeMs      uint64
-	hasReadTime bool
-	definition  *Definition
+	timeMs uint64
+	// Every block time in this range gives the instructions the same answers so far.
+	minTimeMs, maxTimeMs uint64
+	definition           *Definition
 	// system equals parent until the first EditSystem. It is shared, and so immutable, unless ownsSystem.
 	parent, system *System
 	ownsSystem     bool
@@ -33,8 +35,32 @@ func (c *Context) GetConfig() Config { return c.definition.Config }
 
 // ReadTimeMs returns the block time, on which the execution depends from then on.
 func (c *Context) ReadTimeMs() uint64 {
-	c.hasReadTime = true
+	c.restrictTime(c.timeMs, c.timeMs)
 	return c.timeMs
+}
+
+// IsTimeAfter reports whether the block time exceeds timeMs. Unlike ReadTimeMs, it keeps an early
+// execution valid for every block time that gives the same answer.
+func (c *Context) IsTimeAfter(timeMs uint64) bool {
+	if c.timeMs > timeMs {
+		c.restrictTime(timeMs+1, math.MaxUint64)
+		return true
+	}
+	c.restrictTime(0, timeMs)
+	return false
+}
+
+func (c *Context) restrictTime(minTimeMs, maxTimeMs uint64) {
+	c.minTimeMs, c.maxTimeMs = max(c.minTimeMs, minTimeMs), min(c.maxTimeMs, maxTimeMs)
+}
+
+// ApplyNested executes an instruction whose keys are the first keyCount of the calling one.
+func (c *Context) ApplyNested(instruction Instruction, keyCount int) protocol.ResultCode {
+	accesses := c.accesses
+	c.accesses = accesses[:keyCount]
+	code := instruction.Apply(c)
+	c.accesses = accesses
+	return code
 }
 
 // GetSystem returns the system state after the block's earlier transactions.
@@ -124,12 +150,15 @@ func (c *Context) SetValue(keyIndex int, value []byte) {
 	c.accesses[keyIndex].after = c.overlay.storeValue(value)
 }
 
+// DeleteValue removes an entry that is not a balance.
+func (c *Context) DeleteValue(keyIndex int) { c.accesses[keyIndex].after = c.overlay.storeDeletion() }
+
 // beginBlock advances the validator sets and closes expired proposals.
 func (c *Context) beginBlock() {
 	if c.parent.Validators.Hash() != c.parent.NextValidators.Hash() {
 		c.EditSystem().Validators = c.parent.NextValidators
 	}
-	isExpired := func(proposal *protocol.Proposal) bool { return proposal.ExpiryMs < c.timeMs }
+	isExpired := func(proposal *protocol.Proposal) bool { return c.IsTimeAfter(proposal.ExpiryMs) }
 	if slices.ContainsFunc(c.parent.Proposals, isExpired) {
 		system := c.EditSystem()
 		system.Proposals = slices.DeleteFunc(system.Proposals, isExpired)

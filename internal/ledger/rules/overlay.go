@@ -108,6 +108,12 @@ func (o *overlay) storeValue(value []byte) span {
 	return o.getSpanFrom(start)
 }
 
+// storeDeletion returns an empty span that counts as written, because it lies beyond writtenOffset.
+func (o *overlay) storeDeletion() span {
+	o.arena.Uint8(0)
+	return o.getSpanFrom(len(o.arena))
+}
+
 func (o *overlay) getSpanFrom(start int) span {
 	return span{start: uint32(start), end: uint32(len(o.arena))}
 }

@@ -21,9 +21,8 @@ type Prefix struct {
 	results  []protocol.Result
 	leaves   []protocol.Hash
 
+	// Every block time in the range of context accepts all transactions and gives the same results.
 	context *Context
-	// Every block time in this range accepts all transactions and gives the same results.
-	minTimeMs, maxTimeMs uint64
 }
 
 // BeginBlock returns the empty prefix of a child of parent whose time is about timeMs. system is the state after parent.
@@ -39,27 +38,18 @@ func (d *Definition) beginBlock(system *System, parent protocol.Header, timeMs u
 	if parent.NextVersion != system.Version || parent.NextValidatorsHash != system.Validators.Hash() {
 		return nil, fmt.Errorf("system state does not belong to the parent at height %d", parent.Height)
 	}
-	empty := &Prefix{context: &Context{Height: parent.Height + 1, timeMs: timeMs, definition: d, parent: system, system: system}, maxTimeMs: math.MaxUint64}
+	empty := &Prefix{context: &Context{Height: parent.Height + 1, timeMs: timeMs, maxTimeMs: math.MaxUint64, definition: d, parent: system, system: system}}
 	empty.context.beginBlock()
-	for _, proposal := range system.Proposals {
-		if proposal.ExpiryMs < timeMs {
-			empty.restrictTime(proposal.ExpiryMs+1, math.MaxUint64)
-		} else {
-			empty.restrictTime(0, proposal.ExpiryMs)
-		}
-	}
 	return empty, nil
-}
-
-func (p *Prefix) restrictTime(minTimeMs, maxTimeMs uint64) {
-	p.minTimeMs, p.maxTimeMs = max(p.minTimeMs, minTimeMs), min(p.maxTimeMs, maxTimeMs)
 }
 
 // Len returns the number of transactions.
 func (p *Prefix) Len() int { return p.start + len(p.results) }
 
 // IsValidAt reports whether a block with time timeMs can start with p.
-func (p *Prefix) IsValidAt(timeMs uint64) bool { return p.minTimeMs <= timeMs && timeMs <= p.maxTimeMs }
+func (p *Prefix) IsValidAt(timeMs uint64) bool {
+	return p.context.minTimeMs <= timeMs && timeMs <= p.context.maxTimeMs
+}
 
 // Extend executes transactions on the state after p. The changes omit the system state, which Finish writes.
 func (p *Prefix) Extend(openReader OpenReaderFunc, transactions protocol.Transactions) (*Prefix, *Changes, error) {
@@ -67,7 +57,7 @@ func (p *Prefix) Extend(openReader OpenReaderFunc, transactions protocol.Transac
 }
 
 func (p *Prefix) extendAt(timeMs uint64, openReader OpenReaderFunc, transactions protocol.Transactions) (*Prefix, *Changes, error) {
-	next := &Prefix{previous: p, start: p.Len(), context: p.context.fork(), minTimeMs: p.minTimeMs, maxTimeMs: p.maxTimeMs}
+	next := &Prefix{previous: p, start: p.Len(), context: p.context.fork()}
 	next.context.timeMs = timeMs
 	steps, err := next.decodeTransactions(transactions)
 	if err != nil {
@@ -78,9 +68,6 @@ func (p *Prefix) extendAt(timeMs uint64, openReader OpenReaderFunc, transactions
 	}
 	if next.results, err = next.context.applySteps(steps, next.overlay); err != nil {
 		return nil, nil, err
-	}
-	if next.context.hasReadTime {
-		next.restrictTime(timeMs, timeMs)
 	}
 	next.completeResults(transactions)
 	return next, &Changes{Writes: next.overlay.listWrites(), System: p.context.parent, prefix: next}, nil
@@ -96,7 +83,7 @@ func (p *Prefix) decodeTransactions(transactions protocol.Transactions) ([]step,
 	var expiryErr error
 	for index, transaction := range transactions {
 		expiryMs := transaction.ID().ExpiryMs()
-		if p.restrictTime(expiryMs-min(expiryMs, protocol.MaxValidityMs), expiryMs); !p.IsValidAt(p.context.timeMs) {
+		if p.context.restrictTime(expiryMs-min(expiryMs, protocol.MaxValidityMs), expiryMs); !p.IsValidAt(p.context.timeMs) {
 			expiryErr = fmt.Errorf("transaction %d: %w", p.start+index, CheckExpiry(transaction.ID(), p.context.timeMs))
 			transactions = transactions[:index+1]
 			break

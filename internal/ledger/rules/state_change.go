@@ -9,7 +9,7 @@ import (
 )
 
 // StateChange is one transaction's write outside the system state. Before is nil if
-// the key was absent. Signals and governance have none.
+// the key was absent, and After if it is deleted. Signals and governance have none.
 type StateChange struct {
 	Key           protocol.Hash
 	Before, After []byte

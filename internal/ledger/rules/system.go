@@ -33,7 +33,8 @@ type System struct {
 	// Proposals lists the open governance proposals, oldest first.
 	Proposals []*protocol.Proposal
 	// Proposers is nil until a validator has reported a proposer.
-	Proposers *election.Record
+	Proposers     *election.Record
+	PaymentPolicy protocol.PaymentPolicy
 }
 
 // HasAsset reports whether asset is defined.

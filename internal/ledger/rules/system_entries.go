@@ -24,6 +24,7 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		Assets:         loader.loadAssets(),
 		Proposals:      loader.loadProposals(),
 		Proposers:      loadSingleValue(loader, protocol.KeyProposerRecord, election.ReadRecord),
+		PaymentPolicy:  loadSingleValue(loader, protocol.KeyPaymentPolicy, protocol.ReadPaymentPolicy),
 	}
 	system.GovernanceAccounts = loadSingleValue(loader, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts)
 	if loader.err == nil {
@@ -144,6 +145,9 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	}
 	if !slices.Equal(before.GovernanceAccounts, after.GovernanceAccounts) {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyGovernanceAccounts), after.GovernanceAccounts)
+	}
+	if before.PaymentPolicy != after.PaymentPolicy {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyPaymentPolicy), after.PaymentPolicy)
 	}
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)

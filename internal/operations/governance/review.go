@@ -53,6 +53,8 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, s.Parameters)
 	case protocol.UpdateParameters:
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, protocol.Parameters{})
+	case protocol.SetPaymentRetention:
+		return "set_payment_retention", fmt.Sprintf("set payment_retention_ms to %d", action.RetentionMs)
 	default:
 		panic(fmt.Sprintf("governance: action kind %d has no description", action.Kind()))
 	}

@@ -14,6 +14,8 @@ type draft struct {
 	validators []protocol.Validator
 	assets     []protocol.Asset
 	parameters protocol.Parameters
+	// retentionMs is 0 unless an action sets the retention of payment records.
+	retentionMs uint64
 }
 
 // evaluateActions applies actions to a copy of system's values. Only the final
@@ -54,6 +56,9 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 		isValid, failure = d.setParameters(action.Parameters), protocol.ResultInvalidParameters
 	case protocol.UpdateParameters:
 		isValid, failure = d.setParameters(action.ApplyTo(d.parameters)), protocol.ResultInvalidParameters
+	case protocol.SetPaymentRetention:
+		d.retentionMs = action.RetentionMs
+		isValid, failure = protocol.ValidatePaymentRetention(action.RetentionMs) == nil, protocol.ResultInvalidParameters
 	}
 	if !isValid {
 		return failure
@@ -124,6 +129,10 @@ func enactActions(context *rules.Context, actions []protocol.Action) protocol.Re
 		updateGovernanceAccounts(context, actions)
 	}
 	system.Assets, system.Parameters = d.assets, d.parameters
+	if policy := &system.PaymentPolicy; d.retentionMs != 0 {
+		policy.MinCreatedMs = policy.ComputeWatermarkMs(context.ReadTimeMs())
+		policy.RetentionMs = d.retentionMs
+	}
 	if !slices.Equal(d.validators, system.NextValidators.Validators()) {
 		validators, err := protocol.NewValidatorSet(d.validators)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 func (p position) changesBalance() bool { return p.carry != 0 || p.credits != p.debits }
@@ -13,6 +14,9 @@ func (p position) changesBalance() bool { return p.carry != 0 || p.credits != p.
 func (n *netting) IsCircular() bool {
 	return !slices.ContainsFunc(n.positions, position.changesBalance)
 }
+
+// IsCircular reports whether the legs of operation cancel out.
+func IsCircular(operation settlement.Settlement) bool { return newNetting(operation).IsCircular() }
 
 func (n *netting) PredictEntry(_ *rules.System, keyIndex int, _ [][]byte) rules.NewEntry {
 	if n.positions[keyIndex].changesBalance() {

@@ -46,7 +46,9 @@ func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction, _ prot
 }
 
 // NewSettlement returns the instruction of operation.
-func NewSettlement(operation settlement.Settlement) rules.Instruction {
+func NewSettlement(operation settlement.Settlement) rules.Instruction { return newNetting(operation) }
+
+func newNetting(operation settlement.Settlement) *netting {
 	n := &netting{positions: make([]position, 0, 2*len(operation.Legs))}
 	for _, leg := range operation.Legs {
 		n.findOrAddPosition(rules.Account{Address: leg.From, Asset: leg.Asset}).addDebit(leg.Amount)

@@ -52,10 +52,19 @@ func (f accountFormat) decodeDirect(r *codec.Reader, transaction *protocol.Trans
 
 func decodeDelegated(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 	sender, format := account.ReadDelegatedPrefix(r)
+	return DecodeOperation(r, transaction, sender, format, true)
+}
+
+// DecodeOperation decodes an operation of sender that has a format of versions 1 to 4. Unless
+// isDelegated, sender is the address of the first signer.
+func DecodeOperation(r *codec.Reader, transaction *protocol.Transaction, sender protocol.Address, format protocol.Format, isDelegated bool) rules.Instruction {
 	index := slices.IndexFunc(accountFormats, func(entry accountFormat) bool { return entry.format == format })
 	if index < 0 {
 		r.Failf("kind %d of protocol version %d cannot be delegated", format.Kind, format.Version)
 		return nil
+	}
+	if !isDelegated {
+		return accountFormats[index].decodeDirect(r, transaction, sender)
 	}
 	return accountFormats[index].decode(r, origin{transaction: transaction, sender: sender, isDelegated: true})
 }

@@ -21,16 +21,16 @@ func (a *authorization) PredictEntry(system *rules.System, keyIndex int, values 
 }
 
 func (c *signerChange) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
-	return predictAccountEntry(system, c.balance, keyIndex, values)
+	return PredictAccountEntry(system, c.balance, keyIndex, values)
 }
 
 func (c *cancel) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
-	return predictAccountEntry(system, c.balance, keyIndex, values)
+	return PredictAccountEntry(system, c.balance, keyIndex, values)
 }
 
-// predictAccountEntry classifies the entry that follows balance, which is only read.
+// PredictAccountEntry classifies the entry that follows balance, which is only read.
 // An issuer counts as funded, because its mints can create entries at that rate anyway.
-func predictAccountEntry(system *rules.System, balance rules.Account, keyIndex int, values [][]byte) rules.NewEntry {
+func PredictAccountEntry(system *rules.System, balance rules.Account, keyIndex int, values [][]byte) rules.NewEntry {
 	switch {
 	case keyIndex == 0:
 		return rules.NoEntry

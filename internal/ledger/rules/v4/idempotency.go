@@ -101,11 +101,11 @@ func (c *cancel) DescribeKey(keyIndex int) string {
 }
 
 func (c *cancel) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
-	return admitKnownAccount(system, c.balance, values[0])
+	return AdmitKnownAccount(system, c.balance, values[0])
 }
 
-// admitKnownAccount refuses an account that neither has balance, whose state value is value, nor issues its asset.
-func admitKnownAccount(system *rules.System, balance rules.Account, value []byte) *protocol.Refusal {
+// AdmitKnownAccount refuses an account that neither has balance, whose state value is value, nor issues its asset.
+func AdmitKnownAccount(system *rules.System, balance rules.Account, value []byte) *protocol.Refusal {
 	if refusal := v1.AdmitAsset(system, balance.Asset); refusal != nil {
 		return refusal
 	}

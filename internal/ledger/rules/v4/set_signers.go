@@ -31,7 +31,7 @@ func (c *signerChange) DescribeKey(int) string { return c.balance.String() }
 
 // Admit also accepts the governance account of a validator, whose signers are its governance keys.
 func (c *signerChange) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
-	refusal, address := admitKnownAccount(system, c.balance, values[0]), c.balance.Address
+	refusal, address := AdmitKnownAccount(system, c.balance, values[0]), c.balance.Address
 	if refusal == nil || slices.ContainsFunc(system.GovernanceAccounts, func(entry protocol.GovernanceAccount) bool { return entry.Account == address }) {
 		return nil
 	}

@@ -1,8 +1,6 @@
 package v5
 
 import (
-	"slices"
-
 	"nerova.example/ledger/internal/ledger/rules"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	v4 "nerova.example/ledger/internal/ledger/rules/v4"
@@ -14,12 +12,16 @@ import (
 // authority of the validator's governance account, which a key rotation keeps.
 func addGovernanceFormats(definition *rules.Definition) {
 	definition.Config.KeepsGovernanceAccounts = true
-	earlierFormats, newFormats := v4.ListGovernanceFormats(), []protocol.Format{{Version: 5, Kind: protocol.KindPropose}}
-	for _, format := range slices.Concat(earlierFormats, newFormats) {
+	SetGovernanceFormats(definition, 4, v4.ListGovernanceFormats()...)
+	SetGovernanceFormats(definition, 5, protocol.Format{Version: 5, Kind: protocol.KindPropose})
+}
+
+// SetGovernanceFormats accepts formats directly, and in the delegated governance of format version delegatedVersion.
+func SetGovernanceFormats(definition *rules.Definition, delegatedVersion protocol.Version, formats ...protocol.Format) {
+	for _, format := range formats {
 		definition.SetOperation(format, decodeGovernance)
 	}
-	definition.SetOperation(protocol.Format{Version: 4, Kind: protocol.KindDelegatedGovernance}, newDelegatedGovernanceDecoder(earlierFormats))
-	definition.SetOperation(protocol.Format{Version: 5, Kind: protocol.KindDelegatedGovernance}, newDelegatedGovernanceDecoder(newFormats))
+	definition.SetOperation(protocol.Format{Version: delegatedVersion, Kind: protocol.KindDelegatedGovernance}, newDelegatedGovernanceDecoder(formats))
 }
 
 func decodeGovernance(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {

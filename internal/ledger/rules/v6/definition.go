@@ -6,6 +6,8 @@ import (
 
 	"nerova.example/ledger/internal/ledger/rules"
 	v5 "nerova.example/ledger/internal/ledger/rules/v5"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 )
 
 //go:embed vectors.json
@@ -16,5 +18,14 @@ func Define() rules.Definition {
 	definition := v5.Define()
 	definition.Version = 6
 	definition.Vectors = vectors
+	definition.Config.Payments = rules.PaymentLimits{
+		MaxIDLength: record.MaxIDLength, MaxListSize: record.MaxListSize, MaxCreationLeadMs: protocol.MaxCreationLeadMs,
+		DefaultRetentionMs: protocol.DefaultPaymentRetentionMs,
+		RetentionMs:        protocol.Range{Min: protocol.MinPaymentRetentionMs, Max: protocol.MaxPaymentRetentionMs},
+	}
+	addAccountFormats(&definition)
+	restrictEarlierKeyedFormats(&definition)
+	definition.SetOperation(record.Prune{}.Format(), decodePrune)
+	v5.SetGovernanceFormats(&definition, 6, protocol.Format{Version: 6, Kind: protocol.KindPropose})
 	return definition
 }

@@ -1,0 +1,132 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// Status is the state of a payment ID.
+type Status uint8
+
+// The statuses, as Record encodes them. Values are frozen.
+const (
+	// StatusAbsent means that the ID has no record. It may still be closed by its key or by that of release 4.
+	StatusAbsent   Status = 0
+	StatusPaid     Status = 1
+	StatusCanceled Status = 2
+)
+
+// Digest identifies the contents of a payment. A collision, with which a payer could
+// prove a payment that it never made, costs 2^96 hashes.
+type Digest [24]byte
+
+// ComputeDigest returns the digest of a payment of account. payload is the encoding of its operation without
+// details. The digest ignores the order of a settlement's legs, the creation time and IsAccountExplicit.
+func ComputeDigest(account *protocol.Address, kind protocol.Kind, payload []byte, details *Details) Digest {
+	w := make(codec.Writer, 0, typicalHashInputSize)
+	w.Fixed(account[:])
+	w.Uint8(uint8(kind))
+	w.ShortBytes([]byte(details.ID))
+	w.ShortBytes([]byte(details.Reference))
+	w.Fixed(details.MessageDigest[:])
+	if kind == settlement.Kind {
+		const countSize, legSize = 4, 2*len(protocol.Address{}) + 4 + protocol.AmountSize
+		payload = slices.Concat(payload[:countSize], slices.Concat(slices.SortedFunc(slices.Chunk(payload[countSize:], legSize), bytes.Compare)...))
+	}
+	w.Fixed(payload)
+	hash := protocol.ComputeHash(protocol.DomainPaymentContents, w)
+	return Digest(hash[:])
+}
+
+// isDated is the only bit of the second byte of a Record.
+const isDated = 1
+
+// Record is the state value of a closed payment ID. The zero value is an absent entry.
+type Record struct {
+	Status Status
+	// Height is that of the transaction that wrote the record.
+	Height uint64
+	// Digest is zero unless Status is StatusPaid.
+	Digest Digest
+	// CreatedMs and RetainedUntilMs are 0 in a permanent record.
+	CreatedMs, RetainedUntilMs uint64
+}
+
+// MaxSize is the size of the longest encoded Record.
+const MaxSize = 2 + 8 + len(Digest{}) + 8 + 8
+
+// EncodeTo implements codec.Encoder.
+func (r *Record) EncodeTo(w *codec.Writer) {
+	w.Uint8(uint8(r.Status))
+	w.Bool(r.CreatedMs != 0)
+	w.Uint64(r.Height)
+	if r.Status == StatusPaid {
+		w.Fixed(r.Digest[:])
+	}
+	if r.CreatedMs != 0 {
+		w.Uint64(r.CreatedMs)
+		w.Uint64(r.RetainedUntilMs)
+	}
+}
+
+// Decode decodes the state value at ComputeStateKey, which is nil if absent.
+func Decode(value []byte) (Record, error) {
+	if value == nil {
+		return Record{}, nil
+	}
+	return codec.Decode(value, readRecord)
+}
+
+func readRecord(r *codec.Reader) Record {
+	status, flags := Status(r.Uint8()), r.Uint8()
+	record := Record{Status: status, Height: r.Uint64()}
+	if status == StatusPaid && flags <= isDated {
+		r.Fill(record.Digest[:])
+	} else if status != StatusCanceled || flags != 0 {
+		r.Failf("payment record has the undefined status %d or flags %d", status, flags)
+	}
+	if flags == isDated {
+		if record.CreatedMs, record.RetainedUntilMs = r.Uint64(), r.Uint64(); record.CreatedMs == 0 {
+			r.Failf("dated payment record has creation time 0")
+		}
+	}
+	return record
+}
+
+// FindLastRetainedMs returns the last block time at which a Prune leaves the record under policy.
+// The record outlives the watermark, so a repetition finds the one or fails at the other.
+func (r *Record) FindLastRetainedMs(policy protocol.PaymentPolicy) (timeMs uint64, isPrunable bool) {
+	return max(r.RetainedUntilMs, policy.FindLastPayableMs(r.CreatedMs)), r.CreatedMs != 0
+}
+
+// Locator is the part of a record's state key before protocol.RecordKeySuffix.
+type Locator [protocol.HashSize - len(protocol.RecordKeySuffix)]byte
+
+// StateKey returns the state key of the record.
+func (l Locator) StateKey() (key protocol.Hash) {
+	copy(key[copy(key[:], l[:]):], protocol.RecordKeySuffix)
+	return key
+}
+
+// FindLocator reports whether key is that of a record.
+func FindLocator(key *protocol.Hash) (_ Locator, isRecord bool) {
+	return Locator(key[:]), string(key[len(Locator{}):]) == protocol.RecordKeySuffix
+}
+
+// ComputeStateKey returns the state key of the record of the payment ID whose key has series. It shares its
+// first half with keyed.ComputeStateKey of that key, so one leaf, and thus one read or proof, covers both.
+func ComputeStateKey(account protocol.Address, series protocol.Series) protocol.Hash {
+	rangeKey := keyed.ComputeStateKey(account, protocol.IdempotencyKey{Series: series})
+	return Locator(rangeKey[:]).StateKey()
+}
+
+// AddStateKey adds ComputeStateKey(account, series) to keys.
+func AddStateKey(keys *protocol.KeyList, account *protocol.Address, series protocol.Series) {
+	keyed.AddStateKey(keys, account, protocol.IdempotencyKey{Series: series})
+	keys.AttachRecordSuffix()
+}
