@@ -51,14 +51,14 @@ demo: releases ## Upgrade a local network twice under load, and check the histor
 bench: releases ## Measure the latency of a rolling upgrade under skewed load with bursts
 	rm -rf .devnet/bench
 	bin/nerova devnet run --directory .devnet/bench --validators 7 --operators 7 --power equal \
-		--rolling-upgrade --initial-release 3 --activation-delay 10 --block-interval-ms 1000 \
+		--rolling-upgrade --initial-release 4 --activation-delay 10 --block-interval-ms 1000 \
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
 		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5 $(BENCH_FLAGS)
 
 .PHONY: bench-fleet
 bench-fleet: releases faulty-builds ## Build bin/bench-fleet, which writes fault scenarios, and the validators that they need
 	$(GO_BUILD) -o bin/bench-fleet ./benchmarks/fleet
-	for name in {slow-disk,half-core,cold}-{4,5}; do install benchmarks/fleet/limited_node.sh bin/$$name; done
+	for name in {slow-disk,half-core,cold}-{4,5,6}; do install benchmarks/fleet/limited_node.sh bin/$$name; done
 
 .PHONY: bench-rejoin
 bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization

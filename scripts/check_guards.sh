@@ -91,7 +91,7 @@ check_guard fast "other hash in the transaction index" internal/storage/blocklog
 check_guard fast "old signing record unreadable" internal/storage/signer/record.go 's/formatVersion = 1/formatVersion = 2/' \
 	"$releases_test TestStoredSigningRecord" 'format version is 1'
 check_guard slow "old wire version dropped" internal/network/transport/preface.go 's/(WireVersion uint16) = 1/\1 = 2/' \
-	"$cluster_test" 'node 2 has status .*release:5'
+	"$cluster_test" 'node 2 has status .*release:6'
 check_guard slow "state format that prevents a rollback" internal/storage/state/manifest.go \
 	's/w.Uint32\(m.format/& + 100/; s/format := r.Uint32\(\)/& % 100/' \
 	"$releases_test TestStored >/dev/null && $cluster_test" 'format version is 1[0-9]{2}'
@@ -105,8 +105,10 @@ check_guard fast "other seed of the proposer ranking" internal/ledger/election/r
 	"$config_test" '\+ +"election_sample"'
 check_guard fast "message kind renumbered" internal/network/wire/wire.go 's/(KindCredit +Kind) = 20/\1 = 21/' \
 	"$wire_test" 'wire.Credit kind=21'
-check_guard fast "new message sent to earlier releases" internal/network/wire/capability.go '/KindLease:/d' \
+check_guard fast "new message sent to earlier releases" internal/network/wire/capability.go '/KindComplaint:/d' \
 	"$wire_test" 'FAIL: TestEarlierReleasesGetOnlyTheKindsThatTheyKnow'
+check_guard fast "unfrozen version declared frozen" internal/ledger/release/release.go 's/LastFrozenVersion = [0-9]+/& + 1/' \
+	'go test -count=1 ./internal/ledger/conformance -run TestRulesDigestsAreFrozen' 'should have [0-9]+ item'
 check_guard fast "field of conflict.json renamed" internal/synchronization/catchup/conflict.go 's/json:"second"/json:"other"/' \
 	"$releases_test TestStoredFaultReports" 'conflict.json\[0\].second'
 

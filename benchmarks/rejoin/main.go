@@ -54,7 +54,7 @@ func main() {
 	flag.IntVar(&s.initialVersion, "initial-version", 3, "protocol version of genesis; the generated blocks activate the next two")
 	flag.IntVar(&s.serverCount, "servers", 3, "validators that hold the history, each with a copy of the state: 1 or 3")
 	flag.StringVar(&s.StateDirectory, "state-directory", "", "directory of each validator's initial state, with {index} replaced")
-	flag.StringVar(&s.binary, "binary", "nerova-6", "the returning validator's binary in -release-directory, such as cold-5")
+	flag.StringVar(&s.binary, "binary", "nerova-6", "the returning validator's binary in -release-directory, such as cold-6")
 	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the payments; 0 is uniform")
 	flag.IntVar(&s.TemporaryValidatorCount, "temporary-validators", 146, "validators that exist only in the generated blocks")
 	flag.Float64Var(&s.rate, "rate", 3000, "transactions per second while the validator returns")
@@ -191,7 +191,7 @@ func startPinned(network *devnet.Network, s settings) error {
 		return err
 	}
 	event := newEvent(scenario.Upgrade, fixture.ReturningIndex)
-	event.Release, event.Binary = 5, filepath.Join(network.Directory, "nerova-pinned")
+	event.Release, event.Binary = scenario.LatestRelease, filepath.Join(network.Directory, "nerova-pinned")
 	if err := os.WriteFile(event.Binary, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", s.cpus, binary), 0o700); err != nil {
 		return err
 	}

@@ -60,6 +60,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 		if assembly.Document, err = setup.BuildDocument(*definitionPath, descriptors, release.NewRegistry().Supported()); err != nil {
 			return err
 		}
+		if reason := release.ExplainUnfrozen(int(assembly.Document.Version)); reason != "" && !assembly.Document.IsDevnet() {
+			return fmt.Errorf("network definition %s: %s; set protocol_version = %d", *definitionPath, reason, release.LastFrozenVersion)
+		}
 		assembly.Balances = setup.ReadBalancesFile(*balancesPath, assembly.Document, *csvOptions)
 		if err := assembly.Run(command.Context()); err != nil {
 			return err

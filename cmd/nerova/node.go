@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/node"
 	"nerova.example/ledger/internal/node/daemon"
@@ -30,10 +31,14 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			document, err := genesis.Load(config.GenesisPath(*home))
+			if err != nil {
+				return err
+			}
 			logger, stopLogger := logqueue.NewLogger(stderr, settings.Log.Level)
 			defer stopLogger()
 			return daemon.Run(command.Context(), node.Options{
-				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number, Logger: logger,
+				Home: *home, Config: settings, Registry: release.SelectRegistry(document.IsDevnet()), Release: release.Number, Logger: logger,
 			})
 		},
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/node/daemon"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/privilege"
@@ -88,10 +87,6 @@ func newTokenCreateCommand() *cobra.Command {
 			if grant.Accounts, err = credentials.ParseAccountLimit(*accounts); err != nil {
 				return newUsageError("--account: %w", err)
 			}
-		}
-		if grant.IsRestricted() && daemon.IsRunningBeforeRelease4(command.Context(), flags.Lookup(homeFlag).Value.String()) {
-			return errors.New("nothing was changed: the running node is older than release 4 and would refuse a token with scopes or an expiry; " +
-				"upgrade it, or pass --scope submit,monitor --expires-in 0")
 		}
 		return createToken(command, path, grant, *outputPath)
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/release"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -35,6 +36,9 @@ func writeUpgradeStatus(w io.Writer, status *nerovav1.GetUpgradeStatusResponse) 
 		fmt.Fprintln(w, "Warning:\tthe node is not current")
 	}
 	fmt.Fprintf(w, "Next version:\t%d\n", status.GetNextVersion())
+	if reason := release.ExplainUnfrozen(int(status.GetNextVersion())); reason != "" && status.GetReadyPower() == 0 {
+		fmt.Fprintf(w, "Note:\t%s\n", reason)
+	}
 	if status.GetRulesDigest() != "" {
 		fmt.Fprintf(w, "Rules digest:\t%s\n", status.GetRulesDigest())
 	}

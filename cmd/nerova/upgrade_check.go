@@ -44,7 +44,7 @@ func newUpgradeCheckCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		summary, err := upgrade.ReplayBlocks(ctx, daemon.ReplaySource{Home: *home}, release.NewRegistry(), document.Hash(), options)
+		summary, err := upgrade.ReplayBlocks(ctx, daemon.ReplaySource{Home: *home}, release.SelectRegistry(document.IsDevnet()), document.Hash(), options)
 		if errors.Is(err, upgrade.ErrNoTransactions) {
 			return fmt.Errorf("%w; send a payment while the check runs", err)
 		} else if err != nil {

@@ -14,14 +14,14 @@ cp "$nerova" nerova
 "$script_directory/generate_scenario.py" "$duration" "$seed" >scenario.json
 
 # The runner starts this wrapper, which moves a home onto its volume before the first start.
-cat >nerova-5 <<WRAPPER
+cat >nerova-6 <<WRAPPER
 #!/usr/bin/env bash
 if [[ \$1 == node && \$3 != */validator-0 ]] && ! mountpoint -q "\$3"; then
 	mkfs.ext4 -q -m 0 -d "\$3" "\$3.image" $volume_size && mount -o loop "\$3.image" "\$3" || exit
 fi
 exec "$PWD/nerova" "\$@"
 WRAPPER
-chmod +x nerova-5
+chmod +x nerova-6
 
 ./nerova devnet run --scenario scenario.json --seed "$seed" --directory run --duration "${duration}s" \
 	--accounts 1000000 --rate 1500 --bursts $((duration / 600)) --burst-rate 5000 --drain-timeout 60s \

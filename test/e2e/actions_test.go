@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ import (
 )
 
 func TestEveryActionUnderLoad(t *testing.T) {
-	plan := newFastScenario(7, 2,
+	plan := newFastScenario(7, oldestRelease,
 		newEvent(500, scenario.SaveDisk, 0, 1),
 		newEvent(1000, scenario.Kill, 2), newEvent(3000, scenario.Start, 2),
 		newEvent(2000, scenario.Pause, 3), newEvent(5000, scenario.Resume, 3),
@@ -21,7 +22,7 @@ func TestEveryActionUnderLoad(t *testing.T) {
 		newEvent(12_000, scenario.RestoreDisk, 0),
 		newEvent(15_000, scenario.Kill, 1), newEvent(15_000, scenario.RestoreDisk, 1), newEvent(15_000, scenario.Start, 1),
 		newEvent(18_000, scenario.WipeDisk, 6),
-		newUpgrade(21_000, latestRelease, 2), newUpgrade(22_000, 2, 2),
+		newUpgrade(21_000, latestRelease, 2), newUpgrade(22_000, oldestRelease, 2),
 	)
 	// Validators that lose their disks hold under a third of the power, so the
 	// test does not depend on how fast each of them recovers.
@@ -31,7 +32,7 @@ func TestEveryActionUnderLoad(t *testing.T) {
 
 	result := runScenario(t, plan, writeTrace(t, workload))
 
-	requireVoting(t, result.Report, 2, 2, 2, 2, 2, 2, 2)
+	requireVoting(t, result.Report, slices.Repeat([]int{oldestRelease}, 7)...)
 	for _, record := range result.history {
 		require.True(t, record.HasReceipt(), "%+v", record)
 	}

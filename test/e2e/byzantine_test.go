@@ -45,7 +45,7 @@ func TestVotesForAnotherBlockNeverEnterACertificate(t *testing.T) {
 
 func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 	t.Parallel()
-	plan := newByzantineScenario(7, 1, map[int]string{6: faultInactiveFormat})
+	plan := replaceRefusedReleases(t, newByzantineScenario(7, 1, map[int]string{6: faultInactiveFormat}))
 	// Validators 2 to 6 are the upgraded 40%.
 	plan.Power.List = []uint64{6, 6, 1, 1, 1, 1, 4}
 	run := startBackgroundLoad(t, plan)

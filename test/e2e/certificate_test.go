@@ -75,7 +75,7 @@ func (m *mockValidators) checkCatchUp() {
 
 func TestEveryReleaseRejectsOneBadSignatureAmong101OrMore(t *testing.T) {
 	t.Parallel()
-	for releaseNumber := 1; releaseNumber <= release.Number; releaseNumber++ {
+	for releaseNumber := oldestRelease; releaseNumber <= release.Number; releaseNumber++ {
 		t.Run(fmt.Sprintf("release %d", releaseNumber), func(t *testing.T) {
 			validators := startMockValidators(t, releaseNumber, 1)
 			validators.checkConsensus()

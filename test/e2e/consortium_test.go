@@ -28,7 +28,7 @@ import (
 const consortiumToken = "test-client"
 
 // consortium is a network whose nodes are set up and governed with the
-// operators' commands. Unlike a devnet, its membership changes.
+// operators' commands, and whose membership changes. Its genesis is that of a devnet, so it can use unfrozen rules.
 type consortium struct {
 	tb        testing.TB
 	directory string
@@ -48,7 +48,7 @@ type member struct {
 func foundConsortium(tb testing.TB, validatorCount, number int, editGenesis ...func(*genesis.Document)) (*consortium, []*member) {
 	tb.Helper()
 	c := &consortium{tb: tb, directory: prepareDirectory(tb)}
-	c.genesis = genesis.New("test", uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[number-1])
+	c.genesis = genesis.New(genesis.DevnetName, uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[number-1])
 	c.genesis.Parameters.BlockIntervalMs, c.genesis.Parameters.ActivationDelay = fastBlockIntervalMs, fastActivationDelay
 	validators := make([]*member, validatorCount)
 	for index := range validators {
@@ -70,10 +70,10 @@ func foundConsortium(tb testing.TB, validatorCount, number int, editGenesis ...f
 
 func (c *consortium) getGenesisDirectory() string { return filepath.Join(c.directory, "genesis") }
 
-// assembleGenesis funds testAccounts.
+// assembleGenesis funds testAccounts, and adds those of their assets that the genesis lacks.
 func (c *consortium) assembleGenesis() {
 	supply, _ := testAccounts.InitialBalance.Mul(testAccounts.Accounts)
-	for index := range testAccounts.Assets {
+	for index := len(c.genesis.Assets); index < int(testAccounts.Assets); index++ {
 		c.genesis.AddAsset(protocol.Asset{Code: fmt.Sprintf("X%d", index), Issuer: loadgen.DeriveKey(0).PublicKey().Address()}, supply)
 	}
 	assembly := setup.Assembly{Document: c.genesis, OutputDirectory: c.getGenesisDirectory(), ReportProgress: func(string, uint64) {}}

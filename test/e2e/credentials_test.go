@@ -49,10 +49,9 @@ func waitUntilServing(t *testing.T, transport *http.Transport, baseURL string) {
 
 func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
 	t.Parallel()
-	_, validators := foundConsortium(t, 1, 3)
+	_, validators := foundConsortium(t, 1, oldestRelease)
 	node, transport := validators[0], &http.Transport{DisableKeepAlives: true}
-	editConfig(t, node.home, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = 3 })
-	node.runCommand(1, "token", "create", "bank")
+	editConfig(t, node.home, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = oldestRelease })
 	node.runCommand(0, "token", "create", "--scope", "submit,monitor", "--expires-in", "0", "bank")
 	node.stop()
 	monitorToken := node.runCommand(0, "token", "create", "--scope", "monitor", "prometheus")
@@ -69,8 +68,9 @@ func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
 		}
 		return codes
 	}
-	require.Equal(t, []int{401, 401, 200, 403}, listStatusCodes(latestRelease))
-	require.Equal(t, []int{401, 401, 401, 401}, listStatusCodes(3))
+	for _, release := range []int{latestRelease, previousRelease, oldestRelease} {
+		require.Equal(t, []int{401, 401, 200, 403}, listStatusCodes(release), "release %d", release)
+	}
 
 	require.NoError(t, os.Chmod(config.KeyPath(node.home), 0o666))
 	output, err := captureCommand(t, "node", "--home", node.home)
@@ -86,7 +86,7 @@ func createFollowerWithTLS(t *testing.T) (validator, follower *member) {
 	return validators[0], follower
 }
 
-func TestTokenOfRelease4StaysRevokedAfterARollback(t *testing.T) {
+func TestTokenStaysRevokedAfterARollback(t *testing.T) {
 	t.Parallel()
 	_, validators := foundConsortium(t, 1, 3)
 	node := validators[0]
@@ -95,15 +95,19 @@ func TestTokenOfRelease4StaysRevokedAfterARollback(t *testing.T) {
 		output, err := exec.CommandContext(t.Context(), getReleasePath(release), append(arguments, "--home", node.home)...).CombinedOutput()
 		require.NoError(t, err, string(output))
 	}
-	runRelease(4, "token", "create", "bank")
-	node.start(latestRelease)
-	waitUntilCurrent("voting", node)
-	node.stop()
-	require.Contains(t, node.runCommand(0, "token", "list"), "bank")
+	for creator, revokers := range map[int][]int{previousRelease: {3}, latestRelease: {oldestRelease, previousRelease}} {
+		for _, revoker := range revokers {
+			runRelease(creator, "token", "create", "bank")
+			node.start(latestRelease)
+			waitUntilCurrent("voting", node)
+			node.stop()
+			require.Contains(t, node.runCommand(0, "token", "list"), "bank")
 
-	runRelease(3, "token", "create", "bank")
-	runRelease(3, "token", "revoke", "bank")
-	require.NotContains(t, node.runCommand(0, "token", "list"), "bank")
+			runRelease(revoker, "token", "create", "bank")
+			runRelease(revoker, "token", "revoke", "bank")
+			require.NotContains(t, node.runCommand(0, "token", "list"), "bank")
+		}
+	}
 }
 
 func (m *member) newTLSTransport(certificateName string) *http.Transport {

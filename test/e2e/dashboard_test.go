@@ -45,7 +45,7 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page := browsertest.OpenPage(t, network.ListEndpoints()[0])
 	page.WaitForText("#validator-legend", "4 voting")
 	page.WaitForText("#upgrade", "25% of power is ready. The threshold is 100%.")
-	page.WaitForText("#releases", "Release 5: 25%, 1 validator")
+	page.WaitForText("#releases", "Release 6: 25%, 1 validator")
 
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 2, 3)))
 	page.WaitForText("#notices", "connected to no more than two thirds of power")
@@ -60,13 +60,13 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page.CheckLayout("unreachable")
 	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 0)))
 	page.WaitForText("#mode", "voting")
-	page.WaitForText("#node-name", "release 5")
+	page.WaitForText("#node-name", "release 6")
 	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 1)))
-	page.WaitForText("#figures", "protocol version 5")
+	page.WaitForText("#figures", "protocol version 6")
 	page.WaitForText("#mode", "voting")
-	page.WaitForText("#throughput", "version 4 → 5")
+	page.WaitForText("#throughput", "version 5 → 6")
 	page.WaitForText("#upgrade", "no upgrade in progress")
-	page.WaitForText("#upgrade", "Protocol version 5 became active after height")
+	page.WaitForText("#upgrade", "Protocol version 6 became active after height")
 
 	const markup = `<img src=x onerror="document.title=1"><b>INV-1</b>`
 	transfer := keyed.Transfer{

@@ -152,11 +152,11 @@ func TestDefectOnFortyPercentDelaysOnlyDisputedTransactions(t *testing.T) {
 
 func TestUnexplainedDefectIsReportedAndRollbackRestoresSettlement(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(5, 2)
+	plan := newFastScenario(5, oldestRelease)
 	plan.InitialBinaries = map[int]string{3: faultWrongRoot, 4: faultWrongRoot}
 	run := startBackgroundLoad(t, plan)
 
-	for index, localRelease := range map[int]int{0: 2, 3: latestRelease} {
+	for index, localRelease := range map[int]int{0: oldestRelease, 3: latestRelease} {
 		report := run.waitForDivergence(index, func(report nodeinfo.Divergence) bool {
 			return len(report.Sides) == 2 && report.Sides[0].Power+report.Sides[1].Power == 5
 		})
@@ -164,18 +164,18 @@ func TestUnexplainedDefectIsReportedAndRollbackRestoresSettlement(t *testing.T) 
 		require.Nil(t, report.Transaction)
 		require.NotEqual(t, report.Sides[0].StateRoot, report.Sides[1].StateRoot)
 		for _, side := range report.Sides {
-			expectedRelease := map[uint64]int{3: 2, 2: latestRelease}[side.Power]
+			expectedRelease := map[uint64]int{3: oldestRelease, 2: latestRelease}[side.Power]
 			require.Equal(t, []int{expectedRelease}, side.Releases)
 			require.Equal(t, expectedRelease == localRelease, side.IsLocal)
 		}
 	}
 	lastEmptyHeight := run.getStatus(0).GetHeight()
 	run.applyAction(scenario.Kill, 3, 4)
-	run.switchRelease(2, 3, 4)
+	run.switchRelease(oldestRelease, 3, 4)
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, 2, 2, 2, 2, 2)
+	requireVoting(t, result.Report, oldestRelease, oldestRelease, oldestRelease, oldestRelease, oldestRelease)
 	hasSettled := false
 	for _, block := range result.Blocks[:lastEmptyHeight] {
 		hasSettled = hasSettled || block.TransactionCount > 0

@@ -29,8 +29,8 @@ func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
 	for index, description := range []string{"validator east", "validator west", "validator west", "client east", "client west"} {
 		hosts = append(hosts, fmt.Sprintf("%s.%d %s", subnet, index+1, description))
 	}
-	plan := newFastScenario(7, 2,
-		newUpgrade(0, 3, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, latestRelease, 5),
+	plan := newFastScenario(7, oldestRelease,
+		newUpgrade(0, previousRelease, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, latestRelease, 5),
 		newLinkCut(1000, 0, 1, 2))
 	tracePath := writeTrace(t, newWorkload(7, 12_000, 200))
 	startTime := time.Now().Add(fleetSetUpTime).Truncate(time.Second)
@@ -61,7 +61,7 @@ func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
 
 	require.NoError(t, newCommand(t, "devnet", "merge", directory).Run())
 	report := readReport(t, directory)
-	requireVoting(t, report, 2, 2, 3, 2, 2, latestRelease, 2)
+	requireVoting(t, report, oldestRelease, oldestRelease, previousRelease, oldestRelease, oldestRelease, latestRelease, oldestRelease)
 	trace, err := loadgen.OpenTrace(tracePath)
 	require.NoError(t, err)
 	require.Equal(t, map[loadgen.Outcome]uint64{loadgen.OutcomeSucceeded: trace.OperationCount}, report.Outcomes)

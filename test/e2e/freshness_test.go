@@ -14,8 +14,8 @@ import (
 func TestPausedAndPartitionedValidatorServesNoOldBalance(t *testing.T) {
 	t.Parallel()
 	const target = 3
-	n := startTestNetwork(t, newFastScenario(4, 2, newEvent(0, scenario.Partition, target)))
-	n.switchRelease(3, 1)
+	n := startTestNetwork(t, newFastScenario(4, oldestRelease, newEvent(0, scenario.Partition, target)))
+	n.switchRelease(previousRelease, 1)
 	n.switchRelease(latestRelease, target)
 	n.waitForStatus(target, (*nerovav1.GetStatusResponse).GetIsCurrent)
 	n.applyAction(scenario.Pause, target)

@@ -53,7 +53,7 @@ func TestMain(m *testing.M) {
 }
 
 // buildReleases builds the pinned releases from their commits, so a test that
-// runs only releases 1 to 3 does not exercise the node of the working tree.
+// runs only earlier releases does not exercise the node of the working tree.
 var buildReleases = sync.OnceValue(func() error {
 	if output, err := exec.Command("../../scripts/build_releases.sh", releaseDirectory).CombinedOutput(); err != nil {
 		return fmt.Errorf("build the releases: %w\n%s", err, output)

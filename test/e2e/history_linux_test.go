@@ -146,7 +146,7 @@ func TestArchivesEndPauseOfPaymentsAndSurviveLossOfOne(t *testing.T) {
 		summary, err := datadir.Verify(t.Context(), archive.home)
 		require.NoError(t, err)
 		require.Equal(t, [2]uint64{1, summary.Height}, [2]uint64{summary.EarliestHeight, summary.RecordCount})
-		requireVerifiedByRelease3(t, archive.home)
+		requireVerifiedByOldestRelease(t, archive.home)
 	}
 }
 

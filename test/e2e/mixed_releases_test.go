@@ -71,8 +71,9 @@ func TestMixedReleasesUpgradeRollBackAndActivate(t *testing.T) {
 	require.Len(t, result.Activations, 2)
 }
 
-func TestMixedReleasesIncludeRelease1(t *testing.T) {
-	run := startMixedRun(t, 1)
+func TestMixedReleasesRunProtocolVersion1(t *testing.T) {
+	t.Parallel()
+	run := mixedRun{startBackgroundLoad(t, replaceRefusedReleases(t, newFastScenario(3, 1)))}
 	run.restartOnReleases(1, 2)
 	run.restartOnReleases(2, latestRelease, 1, latestRelease)
 	run.recoverOnReleases(2, 1, latestRelease)

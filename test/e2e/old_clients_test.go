@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
@@ -26,7 +25,8 @@ func buildOldClients(t *testing.T, release int) string {
 	prepareDirectory(t)
 	pins, err := exec.CommandContext(t.Context(), "../../scripts/list_pinned_releases.sh").Output()
 	require.NoError(t, err)
-	pin := regexp.MustCompile(fmt.Sprintf(`(?m)^%d (\w+)$`, release)).FindSubmatch(pins)
+	// The last line of a release names its latest correction.
+	pin := regexp.MustCompile(fmt.Sprintf(`(?ms).*^%d[.\d]* (\w+)$`, release)).FindSubmatch(pins)
 	if pin == nil {
 		t.Skipf("needs release %d from its pinned commit", release)
 	}
@@ -74,6 +74,7 @@ func TestClientsOfEarlierReleasesWorkWithTheLatestRelease(t *testing.T) {
 		{clientRelease: 3, version: 3, backgroundFlags: "--reference $INDEX", expectedStatement: "succeeded"},
 		{clientRelease: 3, version: latestRelease, backgroundFlags: "--payment-id $INDEX", statementExitCode: exitCodeNoAnswer, expectedStatement: unreadableFormatMessage},
 		{clientRelease: 4, version: latestRelease, backgroundFlags: "--payment-id $INDEX", expectedStatement: "succeeded"},
+		{clientRelease: 5, version: latestRelease, backgroundFlags: "--payment-id $INDEX", expectedStatement: "succeeded"},
 	} {
 		t.Run(fmt.Sprintf("release %d under protocol version %d", test.clientRelease, test.version), func(t *testing.T) {
 			t.Parallel()
@@ -82,7 +83,7 @@ func TestClientsOfEarlierReleasesWorkWithTheLatestRelease(t *testing.T) {
 			require.NoError(t, err)
 			p, busyAccount := startPayer(t, test.clientRelease), loadgen.DeriveKey(2).PublicKey().Address()
 			network := testNetwork{Network: p.network, t: t, client: p.ledger}
-			network.editConfig(0, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = test.version })
+			p.setMaxSignalVersion(test.version)
 			network.switchRelease(latestRelease, 0, 1)
 			network.waitForVersion(uint32(test.version))
 			p.payRepeatedly(busyAccount, test.backgroundFlags)
@@ -92,7 +93,7 @@ func TestClientsOfEarlierReleasesWorkWithTheLatestRelease(t *testing.T) {
 			bank, err := keyfile.Load(p.getPath("bank.key"))
 			require.NoError(t, err)
 			// Only release 3's page also pays a file.
-			require.Equal(t, map[int]string{3: "601350", 4: "101250"}[test.clientRelease], p.getUnits(bank.PublicKey().Address(), 0))
+			require.Equal(t, map[int]string{3: "601350", 4: "101250", 5: "101250"}[test.clientRelease], p.getUnits(bank.PublicKey().Address(), 0))
 			p.requireExitCode(0, "nerova status; nerova upgrade status; nerova governance state; nerova balance "+busyAccount.String())
 			require.Contains(t, p.requireExitCode(test.statementExitCode, "nerova statement "+busyAccount.String()), test.expectedStatement)
 

@@ -28,22 +28,27 @@ type payer struct {
 	directory, home string
 }
 
+// startPayer begins with the protocol version and the commands of release.
 func startPayer(t *testing.T, release int) *payer { return startPayerAtVersion(t, release, release) }
 
 // startKeyedPayer runs the latest release at the last protocol version whose payment IDs are idempotency keys.
 func startKeyedPayer(t *testing.T) *payer { return startPayerAtVersion(t, latestRelease, 5) }
 
 // startPayerAtVersion returns a network whose validators signal no later version than that of its genesis.
+// They run release, or the latest one if that refuses release as a peer.
 func startPayerAtVersion(t *testing.T, release, version int) *payer {
 	plan := newFastScenario(2, version)
 	plan.Binaries = map[int]string{version: filepath.Base(getReleasePath(release))}
+	if release < oldestRelease {
+		plan.Binaries[version] = plan.GetBinary(latestRelease)
+	}
 	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: testAccounts, AssetScale: 2},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	p := &payer{t: t, network: network, directory: t.TempDir(), home: devnet.GetHomeDirectory(network.Directory, 0)}
 	editConfig(t, p.home, func(settings *config.Config) { settings.Statements.IsEnabled = true })
-	if version < release {
+	if version < release || release < oldestRelease {
 		p.setMaxSignalVersion(protocol.Version(version))
 	}
 	require.NoError(t, network.Start())

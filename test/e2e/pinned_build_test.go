@@ -12,21 +12,21 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
-// getPinnedPath requires prepareDirectory.
+// getPinnedPath returns the binary of release 5.0. It requires prepareDirectory.
 func getPinnedPath(t *testing.T) string {
-	pinnedPath := getReleasePath(latestRelease) + "-pinned"
+	pinnedPath := getReleasePath(5) + "-pinned"
 	if _, err := os.Stat(pinnedPath); err != nil {
 		t.Skip("the git history lacks the commits of releases.toml")
 	}
 	return pinnedPath
 }
 
-func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
+func TestLatestReleaseVotesBesideBothBuildsOfRelease5(t *testing.T) {
 	prepareDirectory(t)
 	pinnedPath := getPinnedPath(t)
-	run := startMixedRun(t, previousRelease)
+	run := startMixedRun(t, 4)
 	switchToPinnedBuild := func(index int) {
-		event := newUpgrade(0, latestRelease, index)
+		event := newUpgrade(0, 5, index)
 		event.Binary = pinnedPath
 		require.NoError(t, run.ApplyEvent(event))
 		run.waitForMode(nodeinfo.ModeVoting, index)
@@ -35,7 +35,9 @@ func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
 	switchToPinnedBuild(0)
 	run.restartOnReleases(1, latestRelease)
 	switchToPinnedBuild(2)
-	run.waitForVersion(latestRelease)
+	run.waitForVersion(5)
+
+	run.restartOnReleases(2, 5)
 
 	// Each build opens the home of the other after a crash.
 	run.recoverOnReleases(2, latestRelease)
@@ -49,5 +51,6 @@ func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
 	require.NoError(t, newCommand(t, "restore", "--home", run.getHome(2), backup).Run())
 	run.restartOnReleases(2, latestRelease)
 
-	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
+	run.requireVersion(5)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 5, latestRelease, latestRelease)
 }

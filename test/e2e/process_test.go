@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/testnet/devnet/scenario"
-
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/testnet/devnet/ports"
 	"nerova.example/ledger/internal/testnet/devnet/process"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 const (
@@ -19,6 +19,8 @@ const (
 	previousRelease = latestRelease - 1
 	// oldestRelease is the earliest that must vote beside latestRelease.
 	oldestRelease = latestRelease - 2
+	// lastFrozenVersion is the highest that a network other than a devnet activates.
+	lastFrozenVersion = release.LastFrozenVersion
 )
 
 const (

@@ -46,7 +46,7 @@ func createNetworkWithFinalActions(
 ) *agedNetwork {
 	t.Helper()
 	plan := newFastScenario(4, 1, events...)
-	plan.Binaries = map[int]string{1: "nerova-6"}
+	plan.Binaries = map[int]string{1: plan.GetBinary(latestRelease)}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
 		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1, FinalActions: finalActions},

@@ -28,9 +28,9 @@ func invertBytes(t *testing.T, path string, stride int) {
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
 }
 
-func requireVerifiedByRelease3(t *testing.T, home string) {
+func requireVerifiedByOldestRelease(t *testing.T, home string) {
 	t.Helper()
-	output, err := exec.CommandContext(t.Context(), getReleasePath(3), "verify", "--home", home).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), getReleasePath(oldestRelease), "verify", "--home", home).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "complete from height 1\n")
 }
@@ -120,7 +120,7 @@ func TestOnlyDamagedBlocksAreFetchedAgain(t *testing.T) {
 	require.EqualValues(t, 1, network.stopAndVerify()[returning].EarliestHeight)
 	require.Zero(t, network.countLogLines(returning, "snapshot"))
 	require.FileExists(t, config.EvidencePath(home)+".damaged")
-	requireVerifiedByRelease3(t, home)
+	requireVerifiedByOldestRelease(t, home)
 }
 
 func TestValidatorsThatAreAllDamagedRepairEachOther(t *testing.T) {

@@ -36,7 +36,7 @@ func hasOverlayPage(home string) bool {
 
 func TestStateFormatChangesWithVersion5AndSurvivesKills(t *testing.T) {
 	t.Parallel()
-	const validatorCount, oldRelease, newRelease = 4, 4, 5
+	const validatorCount, oldRelease, newRelease = 4, 4, latestRelease
 	workload := newWorkload(validatorCount, waitTimeout.Milliseconds(), backgroundRate)
 	workload.Header.Accounts, workload.AccountSkew = 50_000, 0
 	run := startCheckedRun(t, newFastScenario(validatorCount, oldRelease), writeTrace(t, workload))

@@ -67,12 +67,12 @@ func TestStatementIsCompleteWhenABackupReplacesASnapshot(t *testing.T) {
 		}
 		return ids
 	}
-	network.switchRelease(3, returning)
+	network.switchRelease(oldestRelease, returning)
 	_, err = network.client.GetStatement(t.Context(), query, client.WithOnlyEndpoint(returning))
 	require.ErrorContains(t, err, "pruned")
 
 	require.NoError(t, newCommand(t, "backup", "--home", network.getHome(1), backup).Run())
-	network.switchRelease(3, returning) // A graceful stop saves the index.
+	network.switchRelease(oldestRelease, returning) // A graceful stop saves the index.
 	network.applyAction(scenario.Kill, returning)
 	require.NoError(t, newCommand(t, "restore", "--home", network.getHome(returning), backup).Run())
 	network.switchRelease(latestRelease, returning)
@@ -83,7 +83,7 @@ func TestStatementIsCompleteWhenABackupReplacesASnapshot(t *testing.T) {
 
 func TestStatementIsCompleteAfterRollbackCrashAndDamage(t *testing.T) {
 	t.Parallel()
-	network, founders := foundConsortium(t, 2, 3)
+	network, founders := foundConsortium(t, 2, oldestRelease)
 	validator, recipient, paidCount := founders[0], protocol.Address{1}, 0
 	validator.restartWithStatements(latestRelease, "voting")
 	payThrough := func(m *member) {
@@ -97,12 +97,12 @@ func TestStatementIsCompleteAfterRollbackCrashAndDamage(t *testing.T) {
 	payThrough(validator)
 	follower := validator.startFollower("follower")
 	follower.restartWithStatements(latestRelease, "following")
-	for _, release := range []int{3, latestRelease} {
+	for _, release := range []int{oldestRelease, previousRelease, latestRelease} {
 		payThrough(follower)
 		requireComplete(follower.readStatement(release, 0, recipient))
 	}
 
-	follower.restartWithStatements(3, "following")
+	follower.restartWithStatements(oldestRelease, "following")
 	payThrough(follower)
 	follower.restartWithStatements(latestRelease, "following")
 	payThrough(validator)

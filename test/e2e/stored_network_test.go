@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/test/releases"
 )
 
@@ -97,16 +98,25 @@ func continueStoredNetwork(t *testing.T, release int) {
 	require.Contains(t, p.requireExitCode(0, "nerova transaction submit signed.json"), "succeeded")
 
 	// The release was killed before it learned that rows 6 to 10 were paid.
-	p.waitForOutput(fmt.Sprintf(`nerova upgrade status | grep -E 'Active version: +%d'`, latestRelease))
-	require.Contains(t, p.requireExitCode(1, pay+"payments.csv --id-column reference"), "run this command with release 5.1")
-	p.requireExitCode(0, "nerova transfer --key treasury.key --amount 1 --payment-id INV-11 --to "+payee)
+	p.waitForOutput(fmt.Sprintf(`nerova upgrade status | grep -E 'Active version: +%d'`, lastFrozenVersion))
+	if release < 5 {
+		require.Contains(t, p.requireExitCode(1, pay+"payments.csv --id-column reference"), "run this command with release 5.1")
+		p.requireExitCode(0, "nerova transfer --key treasury.key --amount 1 --payment-id INV-11 --to "+payee)
+	} else {
+		require.Contains(t, p.requireExitCode(0, pay+"payments.csv && nerova receipt verify payments.receipts"), "Verified receipts: 10")
+		require.Contains(t, p.requireExitCode(0, `echo INV-11,`+payee+`,EUR,1.00 >> payments.csv && `+pay+"payments.csv"), "11, of which 1 in this run")
+	}
 	if release >= 4 {
 		const supplier = `"$(nerova key show supplier.key | awk '/^Address/ {print $2}')"`
-		for _, arguments := range []string{"paid.csv", "payroll.csv", "payroll.csv --state-directory payroll.csv.june.batch"} {
-			require.Contains(t, p.requireExitCode(1, pay+arguments), "run this command with release 5.1")
+		if release == 4 {
+			for _, arguments := range []string{"paid.csv", "payroll.csv", "payroll.csv --state-directory payroll.csv.june.batch"} {
+				require.Contains(t, p.requireExitCode(1, pay+arguments), "run this command with release 5.1")
+			}
+		} else {
+			p.continueFilesOfRelease5(supplier)
 		}
 		p.requireExitCode(0, "nerova transfer --key treasury.key --amount 5 --payment-id Fee-1 --to "+supplier)
-		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), "15.00")
+		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), map[int]string{4: "15.00", 5: "21.00"}[release])
 		defer p.requireExitCode(0, "nerova certificate activate")
 	}
 
@@ -114,6 +124,17 @@ func continueStoredNetwork(t *testing.T, release int) {
 	p.waitForOutput("nerova balance --home reader " + payee + " | grep -F 131.00")
 	require.NoFileExists(t, config.SnapshotRequestPath(p.getPath("reader")))
 	require.Contains(t, p.requireExitCode(0, "nerova balance "+payee), "131.00")
+}
+
+// continueFilesOfRelease5 pays the two rows of payroll.csv, and nothing else.
+func (p *payer) continueFilesOfRelease5(supplier string) {
+	const pay = "nerova transfer --key treasury.key --file "
+	require.Contains(p.t, p.requireExitCode(0, pay+"approved.csv"), "2, of which 0 in this run")
+	require.Contains(p.t, p.requireExitCode(0, pay+"payroll.csv"), "2, of which 2 in this run")
+	require.Contains(p.t, p.requireExitCode(0, "nerova transaction submit keyed.json"), "succeeded")
+	p.requireExitCode(0, "nerova balance --token-file supplier.token "+supplier+" && ! nerova statement --token-file supplier.token "+protocol.Address{1}.String())
+	p.requireExitCode(0, `NEROVA_PASSPHRASE_FILE=passphrase nerova key show vault.key | grep -F "$(awk '/^Address/ {print $2}' vault.txt)"`)
+	require.Regexp(p.t, `Opening.* 10\.00`, p.requireExitCode(0, "nerova reconcile "+supplier+" --asset EUR --proof-directory proofs"))
 }
 
 func TestStoredNodesThatStoppedStayStopped(t *testing.T) {

@@ -51,7 +51,7 @@ func requireLineClasses(t *testing.T, history []loadgen.HistoryRecord, expectedC
 
 func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
 	const transactionsPerBlock, blockCount, loadStartMs = 3000, 10, 6000
-	plan := scenario.New(5, 2)
+	plan := replaceRefusedReleases(t, scenario.New(5, 2))
 	plan.ActivationDelay = fastActivationDelay
 	plan.Events = []scenario.Event{newUpgrade(0, 3, 0), newUpgrade(3000, latestRelease, 1)}
 	lines := []string{`{"accounts": 1000, "assets": 1, "initial_balance": 1000000}`}
@@ -76,7 +76,7 @@ func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
 
 func TestLineAtANodeThatIsPausedAcrossTheActivationIsNoViolation(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(4, 3)
+	plan := replaceRefusedReleases(t, newFastScenario(4, 3))
 	plan.Power.List, plan.ActivationDelay = []uint64{1, 10, 10, 10}, fastActivationDelay
 	paused := scenario.Target{Validators: []int{0}}
 	plan.Events = []scenario.Event{

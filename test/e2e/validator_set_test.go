@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -224,7 +225,7 @@ func TestReadinessAndRestartSafetyFollowTheValidatorSet(t *testing.T) {
 	waitForReadiness(3, 4, false)
 	enactProposal(ready, "--set-power", "operator-0=2", "--set-power", "operator-1=2", "--set-parameter", "activation_delay=5")
 	unready.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == "unsupported_version" })
-	require.Regexp(t, "Reason: .*protocol version 5.*\nNext step: +restart on a release", unready.runCommand(0, "status"))
+	require.Regexp(t, fmt.Sprintf("Reason: .*protocol version %d.*\nNext step: +restart on a release", latestRelease), unready.runCommand(0, "status"))
 	unready.runCommand(0, "upgrade", "can-restart")
 	require.EqualValues(t, latestRelease, settleTransfer(t, connection, protocol.Address{1}).Block.Header.Version)
 }

@@ -14,47 +14,31 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Under newVersion4Scenario, the other validators can activate versions without these two.
-const (
-	staleOnRelease2 = 4
-	staleOnRelease3 = 5
-)
-
-func newVersion4Scenario() *scenario.Scenario {
-	plan := newFastScenario(6, 2)
-	plan.Power.List = []uint64{4, 4, 4, 4, 1, 1}
-	return plan
-}
-
-// activateVersion4 returns the height at which each stale validator stopped.
-func (n *testNetwork) activateVersion4() (stopHeights []uint64) {
-	n.t.Helper()
-	n.switchRelease(4, 1)
-	n.switchRelease(latestRelease, 2, 3)
-	n.waitForVersion(4)
-	n.waitForBlocks(3)
-	for offset, index := range []int{staleOnRelease2, staleOnRelease3} {
-		status := n.waitForMode(nodeinfo.ModeUnsupportedVersion, index)
-		require.Contains(n.t, status.GetReason(), fmt.Sprintf("requires protocol version %d", 3+offset))
-		require.Equal(n.t, status.GetHeight(), readStoredHeight(n.t, n.getHome(index)))
-		stopHeights = append(stopHeights, status.GetHeight())
-	}
-	return stopHeights
-}
-
-func TestVersion4RollsOutUnderLoad(t *testing.T) {
+func TestLatestVersionsRollOutUnderLoadAndStopStaleReleases(t *testing.T) {
 	t.Parallel()
-	run := startCheckedRun(t, newVersion4Scenario(), writeTransfers(t, func(index uint64) (from, to, amount uint64) {
+	// The other validators can activate versions without these two.
+	const staleOnOldest, staleOnPrevious = 4, 5
+	plan := newFastScenario(6, oldestRelease)
+	plan.Power.List = []uint64{4, 4, 4, 4, 1, 1}
+	run := startCheckedRun(t, plan, writeTransfers(t, func(index uint64) (from, to, amount uint64) {
 		return index % 1000, (index + 1) % 1000, 1 + index%7
 	}))
-	run.switchRelease(3, staleOnRelease3)
-	run.switchRelease(latestRelease, 0)
-	stopHeights := run.activateVersion4()
-	run.switchRelease(latestRelease, staleOnRelease2, staleOnRelease3)
+	run.switchRelease(previousRelease, staleOnPrevious)
+	run.switchRelease(latestRelease, 0, 1, 2, 3)
+	run.waitForVersion(latestRelease)
+	run.waitForBlocks(3)
+	var stopHeights []uint64
+	for offset, index := range []int{staleOnOldest, staleOnPrevious} {
+		status := run.waitForMode(nodeinfo.ModeUnsupportedVersion, index)
+		require.Contains(t, status.GetReason(), fmt.Sprintf("requires protocol version %d", previousRelease+offset))
+		require.Equal(t, status.GetHeight(), readStoredHeight(t, run.getHome(index)))
+		stopHeights = append(stopHeights, status.GetHeight())
+	}
+	run.switchRelease(latestRelease, staleOnOldest, staleOnPrevious)
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, latestRelease, 4, latestRelease, latestRelease, latestRelease, latestRelease)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	require.Len(t, result.Activations, 2)
 	for index, activation := range result.Activations {
 		require.Equal(t, stopHeights[index]+1, activation.Height)
@@ -67,9 +51,10 @@ func TestResignedPaymentsSurviveTheRolloutAndFaults(t *testing.T) {
 	workload.SettlementShare, workload.OverdraftShare, workload.ResubmitShare = 0.1, 0.05, 0.05
 	workload.KeyedShare, workload.ResignShare, workload.CancelShare = 0.5, 0.3, 0.1
 	// The two events put proxies in front of the validators.
-	run := startCheckedRun(t, newFastScenario(7, 2, newEvent(0, scenario.Partition, 6), newEvent(0, scenario.Heal)), writeTrace(t, workload))
+	plan := newFastScenario(7, 2, newEvent(0, scenario.Partition, 6), newEvent(0, scenario.Heal))
+	run := startCheckedRun(t, replaceRefusedReleases(t, plan), writeTrace(t, workload))
 
-	// Releases 2, 3 and the latest run together, and the latest is rolled back under versions 2 and 3.
+	// The replacements of releases 2 and 3 run beside the latest, which is rolled back under versions 2 and 3.
 	run.switchRelease(3, 0, 1, 2, 3)
 	run.switchRelease(latestRelease, 0, 1)
 	run.waitForBlocks(2 * fastActivationDelay)
@@ -124,7 +109,7 @@ func (n *testNetwork) requireEqualRefusals() {
 func TestEveryReleaseRefusesVersion4AlikeAtFortyPercent(t *testing.T) {
 	t.Parallel()
 	network := testNetwork{t: t}
-	network.Network, network.client = startNetwork(t, newFastScenario(5, 2))
+	network.Network, network.client = startNetwork(t, replaceRefusedReleases(t, newFastScenario(5, 2)))
 	network.switchRelease(latestRelease, 0)
 	network.switchRelease(4, 1)
 	network.switchRelease(3, 2)

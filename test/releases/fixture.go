@@ -37,16 +37,19 @@ func ExtractFixture(t *testing.T, name string) string {
 	return directory
 }
 
+// networkWriters names the build of each release that has a stored network.
+var networkWriters = map[int]string{3: "3", 4: "4", 5: "5.1"}
+
 // ExtractNetwork is ExtractFixture for the files that writefixture/network.sh describes.
 func ExtractNetwork(t *testing.T, release int) string {
 	t.Helper()
-	return ExtractFixture(t, fmt.Sprintf("release-%d-network.zip", release))
+	return ExtractFixture(t, fmt.Sprintf("release-%s-network.zip", networkWriters[release]))
 }
 
 // RunForEachNetwork runs test in parallel for each release that has a stored network.
 func RunForEachNetwork(t *testing.T, test func(t *testing.T, release int)) {
 	t.Parallel()
-	for _, release := range []int{3, 4} {
+	for release := range networkWriters {
 		t.Run(fmt.Sprint("release ", release), func(t *testing.T) {
 			t.Parallel()
 			test(t, release)

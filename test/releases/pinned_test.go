@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,16 +15,35 @@ import (
 	"nerova.example/ledger/internal/ledger/release"
 )
 
-var commitPattern = regexp.MustCompile(`[0-9a-f]{40}`)
+// pin is a line of releases.toml.
+type pin struct {
+	// name is the number, with that of the correction if it is one.
+	name, commit string
+	number       int
+}
 
-// listPinnedCommits returns the commit of release N at index N-1.
-func listPinnedCommits(t *testing.T) []string {
+func readPins(t *testing.T) (pins []pin) {
 	t.Helper()
-	commits := commitPattern.FindAllString(runInRepository(t, "scripts/list_pinned_releases.sh"), -1)
-	if len(commits) == 0 {
+	text, err := os.ReadFile(filepath.Join(repositoryDirectory, "releases.toml"))
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(`(?m)^"?((\d+)[.\d]*)"? = "([0-9a-f]{40})"`).FindAllStringSubmatch(string(text), -1) {
+		number, err := strconv.Atoi(match[2])
+		require.NoError(t, err)
+		pins = append(pins, pin{name: match[1], commit: match[3], number: number})
+	}
+	require.GreaterOrEqual(t, pins[len(pins)-1].number, release.Number-1)
+	return pins
+}
+
+// listAvailablePins is readPins for a test that needs the commits.
+func listAvailablePins(t *testing.T) []pin {
+	t.Helper()
+	listed, pins := runInRepository(t, "scripts/list_pinned_releases.sh"), readPins(t)
+	if listed == "" {
 		t.Skip("the git history lacks the commits of releases.toml")
 	}
-	return commits
+	require.Len(t, pins, strings.Count(listed, "\n"))
+	return pins
 }
 
 // A mistyped hash looks like a shallow clone to the build, which would then
@@ -32,30 +53,26 @@ func TestCompleteHistoryContainsEveryPinnedCommitOrNone(t *testing.T) {
 		runInRepository(t, "git", "rev-parse", "--is-shallow-repository") == "true\n" {
 		t.Skip("needs the complete git history")
 	}
-	pins, err := os.ReadFile(filepath.Join(repositoryDirectory, "releases.toml"))
-	require.NoError(t, err)
-	commits := commitPattern.FindAllString(string(pins), -1)
-	history := runInRepository(t, "git", "rev-list", "--all")
-	for _, commit := range commits {
-		require.Equal(t, strings.Contains(history, commits[0]), strings.Contains(history, commit), "only one of %s and %s exists", commits[0], commit)
+	pins, history := readPins(t), runInRepository(t, "git", "rev-list", "--all")
+	for _, pinned := range pins {
+		require.Equal(t, strings.Contains(history, pins[0].commit), strings.Contains(history, pinned.commit), "only one of %s and %s exists", pins[0].commit, pinned.commit)
 	}
 }
 
 func TestEarlierReleasesAreBuiltFromTheirOwnCommits(t *testing.T) {
-	commits := listPinnedCommits(t)
+	pins := listAvailablePins(t)
 	prepareReleases(t)
-	require.Len(t, commits, release.Number)
-	for index, commit := range commits {
-		require.NotContains(t, commits[:index], commit)
-		command := newReleaseCommand(t, index+1, "version")
-		if index+1 == release.Number {
+	for index, pinned := range pins {
+		require.Equal(t, index, slices.IndexFunc(pins, func(other pin) bool { return other.commit == pinned.commit }))
+		command := newReleaseCommand(t, pinned.number, "version")
+		if pinned.number == release.Number || index+1 < len(pins) && pins[index+1].number == pinned.number {
 			command.Path += "-pinned"
 		}
 		output, err := runCommand(command)
 		require.NoError(t, err)
-		require.Regexp(t, fmt.Sprintf(`^Release: +%d\nCommit: +%s\n`, index+1, commit), output)
-		require.Equal(t, index+1, strings.Count(output, "rules digest"))
-		for _, supported := range release.NewRegistry().Supported()[:index+1] {
+		require.Regexp(t, fmt.Sprintf(`^Release: +%d\nCommit: +%s\n`, pinned.number, pinned.commit), output)
+		require.Equal(t, pinned.number, strings.Count(output, "rules digest"))
+		for _, supported := range release.NewRegistry().Supported()[:pinned.number] {
 			require.Regexp(t, fmt.Sprintf(`Protocol version %d: +rules digest %s\n`, supported.Version, supported.Digest), output)
 		}
 	}
@@ -63,19 +80,20 @@ func TestEarlierReleasesAreBuiltFromTheirOwnCommits(t *testing.T) {
 
 // One change could edit both a file and its hash in frozen.sha256, but not a pinned commit.
 func TestReleasedVectorsEqualThoseOfThePinnedCommits(t *testing.T) {
-	for index, commit := range listPinnedCommits(t) {
+	for _, pinned := range listAvailablePins(t) {
+		commit := pinned.commit
 		pinnedPaths := runInRepository(t, "git", "ls-tree", "-r", "--name-only", commit)
-		for version := 1; version <= index+1; version++ {
+		for version := 1; version <= pinned.number; version++ {
 			// A pinned commit may keep the rules in another directory.
 			suffix := fmt.Sprintf("/rules/v%d/vectors.json", version)
 			pinnedPath := regexp.MustCompile(`(?m)^.*` + suffix + `$`).FindString(pinnedPaths)
 			require.NotEmpty(t, pinnedPath)
 			require.Equal(t, runInRepository(t, "git", "rev-parse", commit+":"+pinnedPath),
-				runInRepository(t, "git", "hash-object", "internal/ledger"+suffix), "vectors of release %d were edited or deleted", index+1)
+				runInRepository(t, "git", "hash-object", "internal/ledger"+suffix), "vectors of release %s were edited or deleted", pinned.name)
 		}
 		const path = "protocol/testdata/vectors"
 		runInRepository(t, "git", "cat-file", "-e", commit+":"+path)
 		changes := runInRepository(t, "git", "diff", "--numstat", "--no-renames", "--diff-filter=a", commit, "--", path)
-		require.Empty(t, changes, "vectors of release %d were edited or deleted", index+1)
+		require.Empty(t, changes, "vectors of release %s were edited or deleted", pinned.name)
 	}
 }

@@ -33,17 +33,17 @@ type storedHome struct {
 }
 
 func forEachStoredHome(t *testing.T, check func(t *testing.T, releaseNumber int, home storedHome)) {
-	for releaseNumber := 1; releaseNumber <= release.Number; releaseNumber++ {
-		t.Run(fmt.Sprintf("release %d", releaseNumber), func(t *testing.T) {
+	for _, pinned := range readPins(t) {
+		t.Run("release "+pinned.name, func(t *testing.T) {
 			t.Parallel()
-			home := storedHome{directory: releases.ExtractFixture(t, fmt.Sprintf("release-%d.zip", releaseNumber))}
+			home := storedHome{directory: releases.ExtractFixture(t, fmt.Sprintf("release-%s.zip", pinned.name))}
 			var err error
 			home.genesis, err = genesis.Load(config.GenesisPath(home.directory))
 			require.NoError(t, err)
 			summary, err := os.ReadFile(filepath.Join(home.directory, "verify.json"))
 			require.NoError(t, err)
 			require.NoError(t, json.Unmarshal(summary, &home.expected))
-			check(t, releaseNumber, home)
+			check(t, pinned.number, home)
 		})
 	}
 }

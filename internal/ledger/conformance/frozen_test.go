@@ -27,7 +27,8 @@ var frozenDigests = map[protocol.Version]string{
 }
 
 func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {
-	require.GreaterOrEqual(t, len(frozenDigests), release.Number-1)
+	require.GreaterOrEqual(t, release.LastFrozenVersion, release.Number-1)
+	require.Len(t, frozenDigests, release.LastFrozenVersion)
 	for index := range release.Number {
 		versions := rules.NewRegistry(release.ListDefinitions()[:index+1]...).Supported()
 		for _, supported := range versions[:min(len(versions), len(frozenDigests))] {

@@ -18,9 +18,12 @@ import (
 
 var definitions = []rules.Definition{v1.Define(), v2.Define(), v3.Define(), v4.Define(), v5.Define(), v6.Define()}
 
+// LastFrozenVersion is the highest protocol version whose rules can no longer change. Only devnets execute a later one.
+const LastFrozenVersion = 5
+
 // numberLimit is empty, except where scripts/build_releases.sh lacks the commit of a
 // pinned release and sets it at link time. Such a binary offers only the protocol
-// versions and the peer capabilities of that release.
+// versions and the peer capabilities of that release, but at least those of release 4.
 var numberLimit string
 
 // Number is the release number, which equals its highest protocol version.
@@ -46,3 +49,24 @@ var getRegistry = sync.OnceValue(func() *rules.Registry { return rules.NewRegist
 // NewRegistry returns the registry of this release. It computes the rules
 // digests on the first call only.
 func NewRegistry() *rules.Registry { return getRegistry() }
+
+var getFrozenRegistry = sync.OnceValue(func() *rules.Registry {
+	return rules.NewRegistry(definitions[:min(Number, LastFrozenVersion)]...)
+})
+
+// SelectRegistry returns the versions that a node executes, signals and confirms. Outside a devnet they
+// end at LastFrozenVersion: no later build could replay the blocks of rules that have since changed.
+func SelectRegistry(isDevnet bool) *rules.Registry {
+	if isDevnet {
+		return NewRegistry()
+	}
+	return getFrozenRegistry()
+}
+
+// ExplainUnfrozen returns why only devnets can use version, or "" if it is frozen or this release lacks it.
+func ExplainUnfrozen(version int) string {
+	if version <= LastFrozenVersion || version > Number {
+		return ""
+	}
+	return fmt.Sprintf("protocol version %d is not frozen in this build, so only networks of 'nerova devnet' signal it, activate it or begin with it", version)
+}

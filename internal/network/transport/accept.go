@@ -118,7 +118,10 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 	} else if p == nil {
 		return nil, accepted, nil
 	}
-	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities())
+	if err := t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities()); err != nil {
+		return nil, nil, fmt.Errorf("key %s: %w", p.key, err)
+	}
+	return p, accepted, nil
 }
 
 // recordClientHello returns the peer that the dialer claims to be, or nil.

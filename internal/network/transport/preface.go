@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"nerova.example/ledger/protocol"
@@ -39,11 +40,12 @@ type preface struct {
 	// processID distinguishes two processes that hold the same key.
 	processID randomID
 	// The dialer assigns sessionID and lane. The listener sends zeros.
-	sessionID randomID
-	lane      Lane
-	sentAt    timestamp
-	// capabilities is absent from the preface of releases 1 to 3.
+	sessionID    randomID
+	lane         Lane
+	sentAt       timestamp
 	capabilities Capabilities
+	// isBeforeRelease4 means that the received preface ends before capabilities.
+	isBeforeRelease4 bool
 }
 
 func (p preface) EncodeTo(w *codec.Writer) {
@@ -63,7 +65,7 @@ func readPreface(r *codec.Reader) preface {
 	r.Fill(p.sessionID[:])
 	p.lane = readLane(r)
 	p.sentAt = readTimestamp(r)
-	if r.Len() > 0 {
+	if p.isBeforeRelease4 = r.Len() == 0; !p.isBeforeRelease4 {
 		p.capabilities = Capabilities(r.Uint64())
 	}
 	r.Fixed(r.Len()) // A preface precedes version agreement, so later versions may append fields.
@@ -77,6 +79,9 @@ func (p preface) checkCompatibility(genesis protocol.Hash) error {
 	}
 	if p.genesis != genesis {
 		return fmt.Errorf("peer has genesis hash %s, expected %s", p.genesis, genesis)
+	}
+	if p.isBeforeRelease4 {
+		return errors.New("peer runs a release before 4, which this release refuses: upgrade it to release 5.1 first")
 	}
 	return nil
 }

@@ -11,17 +11,21 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-func TestPrefaceExtendsThatOfRelease3(t *testing.T) {
+func TestPrefaceOfRelease3IsRefused(t *testing.T) {
 	released := "00010001" + "02" + strings.Repeat("00", 31) + "03" + strings.Repeat("00", 15) + "04" + strings.Repeat("00", 15) + "02" + "0000000000000005"
 	expected := preface{minVersion: 1, maxVersion: 1, genesis: protocol.Hash{2}, processID: randomID{3}, sessionID: randomID{4}, lane: LaneSync, sentAt: 5}
 	encoded, err := hex.DecodeString(released)
 	require.NoError(t, err)
 	actual, err := codec.Decode(encoded, readPreface)
 	require.NoError(t, err)
-	require.Equal(t, expected, actual)
+	require.ErrorContains(t, actual.checkCompatibility(expected.genesis), "release before 4")
 
 	expected.capabilities = 6
 	require.Equal(t, released+"0000000000000006", hex.EncodeToString(codec.Encode(expected)))
+	actual, err = codec.Decode(codec.Encode(expected), readPreface)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.NoError(t, actual.checkCompatibility(expected.genesis))
 }
 
 func TestEachSessionHasTheCapabilitiesThatBothSidesOffer(t *testing.T) {

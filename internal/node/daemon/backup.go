@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"path/filepath"
-	"strconv"
 	"time"
 
 	"nerova.example/ledger/internal/node"
@@ -17,8 +14,6 @@ import (
 
 const (
 	backupStreamPath = "/backup/stream"
-	// backupWritePath makes a node of release 1 to 3 write the files itself.
-	backupWritePath = "/backup"
 	// errorTrailer reports why the node ended a stream early.
 	errorTrailer = "Nerova-Error"
 	// backupWriteTimeout keeps a suspended command from holding up pruning.
@@ -59,30 +54,10 @@ func FetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
 		response = next
 		return response.Body, nil
 	})
-	if errors.Is(err, errNotServed) && backup.IsFull() {
-		return requestBackupFromEarlierRelease(ctx, backup.Home, backup.Directory)
-	} else if errors.Is(err, errNotServed) && IsRunningBeforeRelease4(ctx, backup.Home) {
-		return 0, datadir.ErrOnlyFullBackups
-	}
 	if cause := response.Trailer.Get(errorTrailer); err != nil && cause != "" {
 		err = fmt.Errorf("%w; the node reports: %s", err, cause)
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = fmt.Errorf("%w; the node stopped, or this command read nothing for %s", err, backupWriteTimeout)
 	}
-	return height, err
-}
-
-// requestBackupFromEarlierRelease serves an operator who has installed this binary but not yet restarted.
-func requestBackupFromEarlierRelease(ctx context.Context, home, directory string) (height uint64, err error) {
-	if directory, err = filepath.Abs(directory); err != nil {
-		return 0, err
-	}
-	err = datadir.SuperviseBackup(ctx, home, directory, func() error {
-		body, err := CallAdministration(ctx, home, backupWritePath, url.Values{"directory": {directory}})
-		if err == nil {
-			height, err = strconv.ParseUint(string(body), 10, 64)
-		}
-		return err
-	})
 	return height, err
 }

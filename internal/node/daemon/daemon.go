@@ -46,7 +46,6 @@ func Run(ctx context.Context, options node.Options) error {
 	if err := errors.Join(options.Config.CheckDirectories(options.Home), datadir.FinishInterruptedRestore(options.Home)); err != nil {
 		return err
 	}
-	addRevocationMarkers(options)
 	// SIGHUP must not end the process while no server listens for it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	background.PostponeSlowSteps(warmUpDelay)

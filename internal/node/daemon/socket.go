@@ -10,16 +10,12 @@ import (
 	"net/url"
 	"strings"
 	"syscall"
-	"time"
 
 	"nerova.example/ledger/internal/operations/adminsocket"
-	"nerova.example/ledger/internal/operations/datadir"
 )
 
 // ErrNotRunning means that no node listens on the administrative socket.
 var ErrNotRunning = errors.New("no node is running")
-
-var errNotServed = errors.New("it may be loading a snapshot")
 
 // CallAdministration posts a request to the node that runs in home, and returns the body of its response.
 func CallAdministration(ctx context.Context, home, path string, arguments url.Values) ([]byte, error) {
@@ -48,19 +44,9 @@ func postAdministration(ctx context.Context, home, path string, arguments url.Va
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("the node in %s does not serve %s now; %w", home, path, errNotServed)
+		return nil, fmt.Errorf("the node in %s does not serve %s now; it may be loading a snapshot, or run a release before 4, "+
+			"which needs the commands of release 5.1 until it is upgraded", home, path)
 	}
 	body, err := io.ReadAll(response.Body)
 	return nil, errors.Join(errors.New(strings.TrimSpace(string(body))), err)
-}
-
-// IsRunningBeforeRelease4 reports whether a node of release 1 to 3 answers in home.
-func IsRunningBeforeRelease4(ctx context.Context, home string) bool {
-	const timeout = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := CallAdministration(ctx, home, storageWarningsPath, nil)
-	// No release serves that path while it loads a snapshot.
-	request, _ := datadir.LoadSnapshotRequest(home)
-	return errors.Is(err, errNotServed) && request == nil
 }

@@ -3,8 +3,6 @@ package daemon
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
 
 	"nerova.example/ledger/internal/config"
@@ -23,32 +21,18 @@ func registerStorageWarnings(mux *http.ServeMux, running service) {
 	})
 }
 
-// FetchStorageWarnings returns the warnings about disk space and archives of the node that runs in
-// home. For a release before 4, which knows no archives, it measures the block log itself.
+// FetchStorageWarnings returns the warnings about disk space and archives of the node that runs in home.
 func FetchStorageWarnings(ctx context.Context, home string) (warnings []string, err error) {
-	if body, err := CallAdministration(ctx, home, storageWarningsPath, nil); err == nil {
+	body, err := CallAdministration(ctx, home, storageWarningsPath, nil)
+	if err == nil {
 		err = json.Unmarshal(body, &warnings)
-		return warnings, err
-	} else if !errors.Is(err, errNotServed) {
-		return nil, err
 	}
-	log, err := openLogOfRunningNode(home)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-	volume, err := vfs.GetVolume(config.BlocksDirectory(home))
-	return []string{fmt.Sprintf("the volume has space for %.1f days of blocks, and pruning by default needs archives of two operators "+
-		"(`nerova init --archive`); after the upgrade, `nerova status` lists them", history.EstimateDaysLeft(log, volume))}, err
-}
-
-func openLogOfRunningNode(home string) (*blocklog.Log, error) {
-	return blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true, ForRepair: true})
+	return warnings, err
 }
 
 // CheckSpace returns an error if this release would pause payments on the volumes of home.
 func CheckSpace(home string) error {
-	log, err := openLogOfRunningNode(home)
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true, ForRepair: true})
 	if err != nil {
 		return err
 	}

@@ -152,51 +152,31 @@ func FuzzParseTokens(f *testing.F) {
 	})
 }
 
-// revokeAsRelease3 removes what release 3 removes: the selected lines that are not comments.
-func revokeAsRelease3(text []byte, selector string) (remaining string) {
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); line[0] == '#' || (fields[1] != selector && fields[0][:tokenIDLength] != selector) {
-			remaining += line
+func TestTokenOfRelease5IsValidOnlyWithItsMarker(t *testing.T) {
+	path, hash := filepath.Join(t.TempDir(), "tokens"), ComputeTokenHash("a")
+	tokenLine := restrictedPrefix + hash.String() + " bank scopes=read #requires-marker\n"
+	markerLine := FormatTokenID(hash) + strings.Repeat("0", 48) + " bank #marker\n"
+	listClients := func() (clients []string) {
+		entries, err := ListTokens(path)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			clients = append(clients, entry.Client)
 		}
+		return clients
 	}
-	return remaining
-}
-
-func TestRevocationDuringRollbackAppliesToRestrictedTokens(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "tokens")
-	hashes := map[string]protocol.Hash{"release4": ComputeTokenHash("a"), "release5": ComputeTokenHash("b")}
-	require.NoError(t, os.WriteFile(path, []byte(restrictedPrefix+hashes["release4"].String()+" release4 scopes=read # note"), 0o600))
-	require.NoError(t, RegisterGrant(path, "b", Grant{Client: "release5", Scopes: ScopeRead}))
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Contains(t, string(text), "# note")
-	for name, hash := range hashes {
-		for _, selector := range []string{name, FormatTokenID(hash)} {
-			grants, err := ParseTokens(revokeAsRelease3(text, selector))
-			require.NoError(t, err)
-			require.NotContains(t, grants, hash, selector)
-			require.Len(t, grants, 1)
-		}
+	for _, selector := range []string{"bank", FormatTokenID(hash)} {
+		require.NoError(t, os.WriteFile(path, []byte(tokenLine+markerLine), 0o600))
+		require.Equal(t, []string{"bank"}, listClients())
+		revokedCount, err := RevokeTokens(path, selector)
+		require.NoError(t, err)
+		require.Equal(t, 1, revokedCount)
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Empty(t, text)
 	}
 
-	// A later edit must not restore the revoked token.
-	require.NoError(t, os.WriteFile(path, []byte(revokeAsRelease3(text, "release4")), 0o600))
-	revokedCount, err := RevokeTokens(path, "release5")
-	require.NoError(t, err)
-	require.Equal(t, 1, revokedCount)
-	entries, err := ListTokens(path)
-	require.NoError(t, err)
-	require.Empty(t, entries)
-}
-
-// Release 4 ignores markers, so it accepts any token whose line remains.
-func TestTokenThatRelease3RevokedIsRemovedForRelease4(t *testing.T) {
-	path, kept := filepath.Join(t.TempDir(), "tokens"), addMarkers([]byte(formatLine(ComputeTokenHash("kept"), Grant{Client: "auditor", Scopes: ScopeRead})))
-	revoked := addMarkers([]byte(formatLine(ComputeTokenHash("revoked"), Grant{Client: "bank", Scopes: ScopeRead})))
-	require.NoError(t, os.WriteFile(path, []byte(revokeAsRelease3(append(revoked, kept...), "bank")), 0o600))
-	require.True(t, LacksRevocationMarkers(path))
-	require.NoError(t, AddRevocationMarkers(path))
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, string(kept), string(text))
+	// Release 3 revoked a token by removing its marker. A later edit must not restore it.
+	require.NoError(t, os.WriteFile(path, []byte(tokenLine), 0o600))
+	require.NoError(t, RegisterGrant(path, "b", Grant{Client: "auditor", Scopes: ScopeRead}))
+	require.Equal(t, []string{"auditor"}, listClients())
 }

@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -46,23 +45,7 @@ func RegisterGrant(path, token string, grant Grant) error {
 	if len(text) > 0 && text[len(text)-1] != '\n' {
 		text = append(text, '\n')
 	}
-	return vfs.WriteFileAtomically(vfs.OS, path, addMarkers(append(text, formatLine(ComputeTokenHash(token), grant)...)))
-}
-
-// LacksRevocationMarkers reports whether the tokens file at path is readable, and has a
-// token that `token revoke` of releases 1 to 3 would leave valid, or has left valid for release 4.
-func LacksRevocationMarkers(path string) bool {
-	text, err := os.ReadFile(path)
-	return err == nil && !bytes.Equal(text, addMarkers(text))
-}
-
-// AddRevocationMarkers gives each such token its marker, or removes it if it is revoked.
-func AddRevocationMarkers(path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomically(vfs.OS, path, addMarkers(text))
+	return vfs.WriteFileAtomically(vfs.OS, path, append(text, formatLine(ComputeTokenHash(token), grant)...))
 }
 
 // SaveToken stores token in a new file that only its owner can read.
@@ -112,5 +95,5 @@ func RevokeTokens(path, selector string) (revokedCount int, err error) {
 		// The selector is not quoted, because it might be a token.
 		return 0, fmt.Errorf("%s has no token with that client name or ID", path)
 	}
-	return revokedCount, vfs.WriteFileAtomically(vfs.OS, path, addMarkers(remaining))
+	return revokedCount, vfs.WriteFileAtomically(vfs.OS, path, remaining)
 }

@@ -14,8 +14,8 @@ import (
 // read that line as a comment, so they refuse the token instead of ignoring its restriction.
 const restrictedPrefix = "#restricted "
 
-// A revocation marker is a plain line with the client name and the ID of a restricted token, and a
-// hash that no token has. `token revoke` of every release removes it. A restricted line that
+// A revocation marker, which release 5 wrote, is a plain line with the client name and the ID of a restricted
+// token, and a hash that no token has. `token revoke` of every release removes it. A restricted line that
 // contains markerComment is valid only while its marker exists.
 const markerComment = "#requires-marker"
 
@@ -92,9 +92,9 @@ func ParseTokens(text string) (map[protocol.Hash]Grant, error) {
 
 // tokenLine is a token or a revocation marker.
 type tokenLine struct {
-	hash                         protocol.Hash
-	grant                        Grant
-	isRestricted, requiresMarker bool
+	hash           protocol.Hash
+	grant          Grant
+	requiresMarker bool
 }
 
 // parseLine returns nil for an empty line, a comment or an invalid line.
@@ -106,26 +106,11 @@ func parseLine(text string) (line *tokenLine, isValid bool) {
 	hasToken := len(fields) >= 2 && hash.UnmarshalText([]byte(fields[0])) == nil && clientNamePattern.MatchString(fields[1])
 	switch {
 	case hasToken && isRestricted:
-		return &tokenLine{hash, parseRestrictions(fields[1], fields[2:]), true, strings.Contains(text, markerComment)}, true
+		return &tokenLine{hash, parseRestrictions(fields[1], fields[2:]), strings.Contains(text, markerComment)}, true
 	case hasToken && len(fields) == 2:
 		return &tokenLine{hash: hash, grant: Grant{Client: fields[1], Scopes: AllScopes}}, true
 	}
 	return nil, len(fields) == 0 || isRestricted
-}
-
-// addMarkers gives a revocation marker to each restricted token that never had one.
-// It removes the tokens that have lost theirs, which release 4 would accept.
-func addMarkers(text []byte) (result []byte) {
-	grants, _ := ParseTokens(string(text)) // Invalid lines are kept.
-	for lineText := range strings.Lines(string(text)) {
-		if line, _ := parseLine(lineText); line != nil && line.isRestricted && !line.requiresMarker {
-			lineText = fmt.Sprintf("%s %s\n%s %s #marker\n", strings.TrimSpace(lineText), markerComment, computeMarkerHash(line.hash), line.grant.Client)
-		} else if line != nil && line.requiresMarker && grants[line.hash].Client == "" {
-			continue
-		}
-		result = append(result, lineText...)
-	}
-	return result
 }
 
 // parseRestrictions returns a grant without scopes if an attribute is invalid or

@@ -12,28 +12,6 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// SuperviseBackup gives the guarantees of Backup.Receive to a backup that the node in
-// home writes itself during writeFiles, as releases 1 to 3 do.
-func SuperviseBackup(ctx context.Context, home, directory string, writeFiles func() error) error {
-	blocksSize, blocksErr := measureStore(config.BlocksDirectory(home))
-	stateSize, stateErr := measureStore(config.StateDirectory(home))
-	if err := errors.Join(blocksErr, stateErr); err != nil {
-		return err
-	}
-	backup := Backup{Home: home, Directory: directory}
-	size := blocksSize + stateSize + backup.estimateUnarchivedSize()
-	return fillBackupDirectory(home, directory, size, func() error {
-		if err := writeFiles(); err != nil {
-			return err
-		} else if !pathExists(config.GenesisPath(directory)) {
-			return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
-		} else if err := backup.copyUnarchivedFiles(ctx, computeBackupReserve(home, directory, size)); err != nil {
-			return err
-		}
-		return backup.verifyAndWriteManifest(ctx)
-	})
-}
-
 // verifyAndWriteManifest makes the checks of a restore, because files are copied and linked without any.
 func (b Backup) verifyAndWriteManifest(ctx context.Context) error {
 	if _, err := (&logVerifier{progress: b.Progress}).verifyHome(ctx, config.GenesisPath(b.Home), b.Directory); ctx.Err() != nil {

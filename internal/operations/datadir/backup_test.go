@@ -78,17 +78,11 @@ func TestBackupOfSeveralChunksIsCompleteOrAbsent(t *testing.T) {
 	require.Equal(t, []any{uint64(1), root}, []any{height, actual.Root})
 }
 
-func TestBackupThatTheCallerCannotSeeIsAnError(t *testing.T) {
-	home, backup := writeDataFiles(t, "state/a=1 blocks/1=1"), filepath.Join(t.TempDir(), "backup")
-	require.ErrorContains(t, SuperviseBackup(t.Context(), home, backup, func() error { return nil }), "only its service sees")
-	require.NoDirExists(t, backup)
-}
-
 func TestBackupInADirectoryOfTheNodeIsRefused(t *testing.T) {
 	home, link := writeDataFiles(t, "state/a=1 blocks/1=1"), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(config.StateDirectory(home), link))
 	for _, backup := range []string{filepath.Join(config.BlocksDirectory(home), "backups", "1"), filepath.Join(link, "backup"), config.StatementsDirectory(home)} {
-		require.ErrorContains(t, SuperviseBackup(t.Context(), home, backup, func() error { return nil }), "may delete")
+		require.ErrorContains(t, fillBackupDirectory(home, backup, 0, func() error { return nil }), "may delete")
 		require.NoDirExists(t, backup)
 	}
 }

@@ -157,7 +157,7 @@ func (n *Network) buildGenesis() (*genesis.Document, error) {
 	if n.options.Fleet != nil {
 		genesisTime = n.options.Fleet.StartTime.Add(-maxStartDelay)
 	}
-	document := genesis.New("devnet", uint64(genesisTime.UnixMilli()), release.NewRegistry().Supported()[plan.InitialRelease-1])
+	document := genesis.New(genesis.DevnetName, uint64(genesisTime.UnixMilli()), release.NewRegistry().Supported()[plan.InitialRelease-1])
 	document.Parameters.ActivationDelay, document.Parameters.BlockIntervalMs = plan.ActivationDelay, plan.BlockIntervalMs
 	for index, validator := range DeriveValidators(plan, n.manifest.Seed) {
 		document.AddValidator(validator.PublicKey, validator.Power, validator.Operator, n.locations[index].formatAddress(peerPortOffset))

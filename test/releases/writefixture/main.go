@@ -2,8 +2,8 @@
 // test/releases/testdata. All keys and tokens in them are public test values.
 //
 //	make releases
-//	go run ./test/releases/writefixture -release 3           # release-3.zip, see writeHome
-//	go run ./test/releases/writefixture -release 3 -network  # release-3-network.zip, see writeNetwork
+//	go run ./test/releases/writefixture -release 5.1           # release-5.1.zip, see writeHome
+//	go run ./test/releases/writefixture -release 5.1 -network  # release-5.1-network.zip, see writeNetwork
 package main
 
 import (
@@ -16,6 +16,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/testnet/devnet"
@@ -24,7 +26,7 @@ import (
 const timeout = 5 * time.Minute
 
 func main() {
-	release := flag.Int("release", 0, "number of the release in bin/ that writes the data")
+	release := flag.String("release", "", "name in releases.toml of the release that writes the data; bin/nerova-N must be that build")
 	isNetwork := flag.Bool("network", false, "store the files of a network and its clients instead of one crashed validator")
 	flag.Parse()
 	if err := writeFixture(*release, *isNetwork); err != nil {
@@ -32,7 +34,12 @@ func main() {
 	}
 }
 
-func writeFixture(release int, isNetwork bool) error {
+func writeFixture(releaseName string, isNetwork bool) error {
+	number, _, _ := strings.Cut(releaseName, ".")
+	release, err := strconv.Atoi(number)
+	if err != nil {
+		return fmt.Errorf("-release is %q, expected a name such as 5 or 5.1", releaseName)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	binaryPath, err := filepath.Abs(fmt.Sprintf("bin/nerova-%d", release))
@@ -43,11 +50,11 @@ func writeFixture(release int, isNetwork bool) error {
 	if err != nil {
 		return err
 	}
-	name, source := fmt.Sprintf("release-%d-network.zip", release), directory
+	name, source := fmt.Sprintf("release-%s-network.zip", releaseName), directory
 	if isNetwork {
 		err = writeNetwork(ctx, directory, binaryPath)
 	} else {
-		name, source = fmt.Sprintf("release-%d.zip", release), devnet.GetHomeDirectory(directory, 0)
+		name, source = fmt.Sprintf("release-%s.zip", releaseName), devnet.GetHomeDirectory(directory, 0)
 		err = writeHome(ctx, directory, binaryPath, release)
 	}
 	if err != nil {

@@ -31,6 +31,8 @@ var reportCommands = []string{
 	"receipt verify --genesis genesis/genesis.json payments.receipts",
 	"receipt verify --genesis genesis/genesis.json fee.receipts",
 	"receipt verify --genesis genesis/genesis.json signers.receipts",
+	"approval inspect --genesis genesis/genesis.json approved.approval",
+	"transaction inspect --genesis genesis/genesis.json keyed.json",
 	"transaction inspect --genesis genesis/genesis.json unsigned.json",
 	"transaction inspect --genesis genesis/genesis.json partial.json",
 	"transaction inspect --genesis genesis/genesis.json signed.json",
@@ -49,7 +51,7 @@ func writeNetwork(ctx context.Context, directory, binaryPath string) error {
 		script.Args = append(script.Args, fmt.Sprint(block.Base))
 	}
 	script.Dir, script.Stdout, script.Stderr = directory, os.Stderr, os.Stderr
-	script.Env = []string{"PATH=" + os.Getenv("PATH"), "NEROVA=" + binaryPath}
+	script.Env = []string{"PATH=" + os.Getenv("PATH"), "NEROVA=" + binaryPath, "XDG_CONFIG_HOME=" + filepath.Join(directory, "user-config")}
 	script.Cancel = func() error { return script.Process.Signal(os.Interrupt) }
 	if err := script.Run(); err != nil {
 		return fmt.Errorf("run network.sh: %w", err)

@@ -12,7 +12,7 @@ stop_node() { kill "$1" && wait "$1"; }
 get_field() { awk -v name="$1:" 'index($0, name) == 1 {print $NF}'; }
 get_status_number() { nerova status --json | grep -oE -m 1 "\"$1\": *\"?[0-9]+" | grep -oE '[0-9]+$'; }
 wait_for_status() { until (($(get_status_number "$1") >= $2)); do sleep 0.2; done; }
-append_invoices() { seq -f "$payee,EUR,1.00,INV-%g" "$1" "$2" >>payments.csv; }
+append_invoices() { seq -f "INV-%g,$payee,EUR,1.00" "$1" "$2" >>payments.csv; }
 
 create_home() {
 	nerova init --home "${@:2}" --advertised-address "127.0.0.1:$(($1 + 1))" --api-address "127.0.0.1:$(($1 + 2))"
@@ -65,7 +65,7 @@ nerova transaction submit signed.json --receipt settlement.receipts
 
 # The first run pays five rows. The second is killed after it has sent five more,
 # which follows record 2, and before it has stored their receipts in record 3.
-echo to,asset,amount,reference >payments.csv
+echo payment_id,to,asset,amount >payments.csv
 append_invoices 1 5
 nerova transfer --key treasury.key --file payments.csv
 append_invoices 6 10
@@ -75,14 +75,24 @@ sleep 0.1 && kill -KILL $!
 [[ ! -e payments.csv.batch/00000003.record ]]
 until nerova balance "$payee" | grep -F 130.00; do sleep 0.2; done
 
-# Identical rows are paid without a label and with one. The batch of a second label is signed and never sent.
-printf 'to,amount,reference\n%s,2.00,2027-03-05\n%s,2.00,2027-03-05\n' "$supplier" "$supplier" >paid.csv
-sed s/2.00,/3.00,/ paid.csv >payroll.csv
-nerova transfer --key treasury.key --file paid.csv
-nerova transfer --key treasury.key --file payroll.csv --label may
-nerova transfer --key treasury.key --file payroll.csv --label june --token-file auditor.token || [[ -e payroll.csv.june.batch/00000000.record ]]
+# One file is paid through an approval, and another is signed and never sent.
+treasury_public_key=$(nerova key show treasury.key | get_field 'Public key')
+printf 'payment_id,to,amount\nA-1,%s,2.00\nA-2,%s,2.00\n' "$supplier" "$supplier" >approved.csv
+nerova approval create --file approved.csv --output approved.approval --signer "$treasury_public_key" --expires 10m
+nerova approval sign approved.approval --key treasury.key
+nerova transfer --file approved.csv --approval approved.approval
+sed 's/A-/B-/; s/2.00/3.00/' approved.csv >payroll.csv
+nerova transfer --key treasury.key --file payroll.csv --token-file auditor.token || [[ -e payroll.csv.batch/00000000.record ]]
+
+nerova transaction create transfer --signer "$treasury_public_key" --to "$supplier" --amount 6 --payment-id Offline-1 --output keyed.json
+nerova transaction sign keyed.json --key treasury.key
+nerova transaction submit keyed.json
+nerova reconcile "$supplier" --asset EUR --proof-directory proofs --save-only
+nerova token create --output supplier.token --scope read --account "$supplier" supplier
+(umask 077 && echo public-test-passphrase >passphrase)
+NEROVA_PASSPHRASE_FILE=passphrase nerova key create --encrypt vault.key >vault.txt
 nerova transfer --key treasury.key --to "$supplier" --amount 5 --payment-id Fee-1 --receipt fee.receipts
-nerova account set-signers --key supplier.key --threshold 2 --receipt signers.receipts \
+nerova account set-signers --from "$supplier" --key supplier.key --threshold 2 --receipt signers.receipts \
 	--signer "$(nerova key show treasury.key | get_field 'Public key')" --signer "$(nerova key show payee.key | get_field 'Public key')"
 
 nerova status --home reader --wait-for following

@@ -20,7 +20,7 @@ func (recoveringService) GetStatus() nodeinfo.Status {
 	return nodeinfo.Status{Storage: &nodeinfo.Storage{}}
 }
 
-func TestRecoveringNodeIsNotTakenForAnEarlierRelease(t *testing.T) {
+func TestRecoveringNodeServesStorageWarnings(t *testing.T) {
 	home := t.TempDir()
 	defer serveAdministration(node.Options{Home: home, Logger: slog.New(slog.DiscardHandler)}, recoveringService{}, http.NotFoundHandler())()
 	require.Eventually(t, func() bool {
@@ -28,7 +28,6 @@ func TestRecoveringNodeIsNotTakenForAnEarlierRelease(t *testing.T) {
 		return !errors.Is(err, ErrNotRunning)
 	}, time.Minute, time.Millisecond)
 
-	require.False(t, IsRunningBeforeRelease4(t.Context(), home))
 	_, err := FetchStorageWarnings(t.Context(), home)
 	require.NoError(t, err)
 }
