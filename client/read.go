@@ -73,6 +73,25 @@ func (c *Client) newKeyQuery(key protocol.Hash) stateQuery {
 // GetStatus returns what the node at Config.Endpoints[endpointIndex] reports
 // about itself. The report carries no proof, and the call is not retried.
 func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*nerovav1.GetStatusResponse, error) {
+	return callEndpoint(ctx, c, endpointIndex, func(ctx context.Context, e *endpoint) (*nerovav1.GetStatusResponse, error) {
+		status, err := callWithTimeout(ctx, &c.config, e.service.GetStatus, &nerovav1.GetStatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		return status, c.verifier.checkGenesis(status.GetGenesisHash())
+	})
+}
+
+// GetTimeline returns when each stage of a recent height ended at the node at
+// Config.Endpoints[endpointIndex]. The timeline carries no proof, and the call is not retried.
+func (c *Client) GetTimeline(ctx context.Context, endpointIndex int, height uint64) (*nerovav1.GetTimelineResponse, error) {
+	return callEndpoint(ctx, c, endpointIndex, func(ctx context.Context, e *endpoint) (*nerovav1.GetTimelineResponse, error) {
+		return callWithTimeout(ctx, &c.config, e.service.GetTimeline, &nerovav1.GetTimelineRequest{Height: height})
+	})
+}
+
+// callEndpoint makes one call to one endpoint, without failover.
+func callEndpoint[T any](ctx context.Context, c *Client, endpointIndex int, call func(context.Context, *endpoint) (*T, error)) (*T, error) {
 	if _, err := c.config.resolveOptions([]Option{WithEndpoint(endpointIndex)}); err != nil {
 		return nil, err
 	}
@@ -82,16 +101,13 @@ func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*nerovav1.Ge
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	e := c.endpoints[endpointIndex]
-	status, err := callWithTimeout(ctx, &c.config, e.service.GetStatus, &nerovav1.GetStatusRequest{})
-	if err == nil {
-		err = c.verifier.checkGenesis(status.GetGenesisHash())
-	} else if c.ctx.Err() != nil {
+	response, err := call(ctx, e)
+	if err != nil && c.ctx.Err() != nil {
 		return nil, ErrClosed
-	}
-	if err != nil {
+	} else if err != nil {
 		return nil, e.wrapError(err)
 	}
-	return status, nil
+	return response, nil
 }
 
 // GetUpgradeStatus returns one node's tally of the readiness for the next

@@ -35,7 +35,7 @@ func TestEachScopePermitsOnlyItsCalls(t *testing.T) {
 	methods := nerovav1.File_nerova_v1_ledger_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
 		switch name := string(methods.Get(index).Name()); name {
-		case "GetStatus", "GetUpgradeStatus", "GetGenesis", "GetTransitions":
+		case "GetStatus", "GetTimeline", "GetUpgradeStatus", "GetGenesis", "GetTransitions":
 			expected[prefix+name] = scopeNames
 		case "Submit", "SubmitBatch":
 			expected[prefix+name] = []string{"submit"}

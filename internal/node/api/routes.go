@@ -40,6 +40,7 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},
 	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes},
+	nerovav1connect.LedgerServiceGetTimelineProcedure:      {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes},
 
 	"/metrics":                {scopes: credentials.ScopeMonitor, reservedSize: httpReplySize},

@@ -24,8 +24,7 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto2\xb8\n" +
-	"\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto\x1a\x18nerova/v1/timeline.proto2\x8b\v\n" +
 	"\rLedgerService\x12B\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\"\x03\x90\x02\x02\x12Q\n" +
 	"\vSubmitBatch\x12\x1d.nerova.v1.SubmitBatchRequest\x1a\x1e.nerova.v1.SubmitBatchResponse\"\x03\x90\x02\x02\x12A\n" +
@@ -43,7 +42,8 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetGenesis\x12\x1c.nerova.v1.GetGenesisRequest\x1a\x1d.nerova.v1.GetGenesisResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x0eGetTransitions\x12 .nerova.v1.GetTransitionsRequest\x1a!.nerova.v1.GetTransitionsResponse\"\x03\x90\x02\x01\x12K\n" +
-	"\tGetStatus\x12\x1b.nerova.v1.GetStatusRequest\x1a\x1c.nerova.v1.GetStatusResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\tGetStatus\x12\x1b.nerova.v1.GetStatusRequest\x1a\x1c.nerova.v1.GetStatusResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\vGetTimeline\x12\x1d.nerova.v1.GetTimelineRequest\x1a\x1e.nerova.v1.GetTimelineResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\x10GetUpgradeStatus\x12\".nerova.v1.GetUpgradeStatusRequest\x1a#.nerova.v1.GetUpgradeStatusResponse\"\x03\x90\x02\x01B0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
 
 var file_nerova_v1_ledger_proto_goTypes = []any{
@@ -62,23 +62,25 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*GetGenesisRequest)(nil),        // 12: nerova.v1.GetGenesisRequest
 	(*GetTransitionsRequest)(nil),    // 13: nerova.v1.GetTransitionsRequest
 	(*GetStatusRequest)(nil),         // 14: nerova.v1.GetStatusRequest
-	(*GetUpgradeStatusRequest)(nil),  // 15: nerova.v1.GetUpgradeStatusRequest
-	(*SubmitResponse)(nil),           // 16: nerova.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil),      // 17: nerova.v1.SubmitBatchResponse
-	(*SettleResponse)(nil),           // 18: nerova.v1.SettleResponse
-	(*WaitForReceiptsResponse)(nil),  // 19: nerova.v1.WaitForReceiptsResponse
-	(*GetHeartbeatResponse)(nil),     // 20: nerova.v1.GetHeartbeatResponse
-	(*GetBalanceResponse)(nil),       // 21: nerova.v1.GetBalanceResponse
-	(*GetBalancesResponse)(nil),      // 22: nerova.v1.GetBalancesResponse
-	(*GetAssetsResponse)(nil),        // 23: nerova.v1.GetAssetsResponse
-	(*GetStateResponse)(nil),         // 24: nerova.v1.GetStateResponse
-	(*GetKeyStatusesResponse)(nil),   // 25: nerova.v1.GetKeyStatusesResponse
-	(*StreamBlocksResponse)(nil),     // 26: nerova.v1.StreamBlocksResponse
-	(*GetStatementResponse)(nil),     // 27: nerova.v1.GetStatementResponse
-	(*GetGenesisResponse)(nil),       // 28: nerova.v1.GetGenesisResponse
-	(*GetTransitionsResponse)(nil),   // 29: nerova.v1.GetTransitionsResponse
-	(*GetStatusResponse)(nil),        // 30: nerova.v1.GetStatusResponse
-	(*GetUpgradeStatusResponse)(nil), // 31: nerova.v1.GetUpgradeStatusResponse
+	(*GetTimelineRequest)(nil),       // 15: nerova.v1.GetTimelineRequest
+	(*GetUpgradeStatusRequest)(nil),  // 16: nerova.v1.GetUpgradeStatusRequest
+	(*SubmitResponse)(nil),           // 17: nerova.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil),      // 18: nerova.v1.SubmitBatchResponse
+	(*SettleResponse)(nil),           // 19: nerova.v1.SettleResponse
+	(*WaitForReceiptsResponse)(nil),  // 20: nerova.v1.WaitForReceiptsResponse
+	(*GetHeartbeatResponse)(nil),     // 21: nerova.v1.GetHeartbeatResponse
+	(*GetBalanceResponse)(nil),       // 22: nerova.v1.GetBalanceResponse
+	(*GetBalancesResponse)(nil),      // 23: nerova.v1.GetBalancesResponse
+	(*GetAssetsResponse)(nil),        // 24: nerova.v1.GetAssetsResponse
+	(*GetStateResponse)(nil),         // 25: nerova.v1.GetStateResponse
+	(*GetKeyStatusesResponse)(nil),   // 26: nerova.v1.GetKeyStatusesResponse
+	(*StreamBlocksResponse)(nil),     // 27: nerova.v1.StreamBlocksResponse
+	(*GetStatementResponse)(nil),     // 28: nerova.v1.GetStatementResponse
+	(*GetGenesisResponse)(nil),       // 29: nerova.v1.GetGenesisResponse
+	(*GetTransitionsResponse)(nil),   // 30: nerova.v1.GetTransitionsResponse
+	(*GetStatusResponse)(nil),        // 31: nerova.v1.GetStatusResponse
+	(*GetTimelineResponse)(nil),      // 32: nerova.v1.GetTimelineResponse
+	(*GetUpgradeStatusResponse)(nil), // 33: nerova.v1.GetUpgradeStatusResponse
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.LedgerService.Submit:input_type -> nerova.v1.SubmitRequest
@@ -96,25 +98,27 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	12, // 12: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
 	13, // 13: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
 	14, // 14: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	15, // 15: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
-	16, // 16: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
-	17, // 17: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
-	18, // 18: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
-	19, // 19: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
-	20, // 20: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
-	21, // 21: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
-	22, // 22: nerova.v1.LedgerService.GetBalances:output_type -> nerova.v1.GetBalancesResponse
-	23, // 23: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
-	24, // 24: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
-	25, // 25: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
-	26, // 26: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
-	27, // 27: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
-	28, // 28: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
-	29, // 29: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
-	30, // 30: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
-	31, // 31: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
-	16, // [16:32] is the sub-list for method output_type
-	0,  // [0:16] is the sub-list for method input_type
+	15, // 15: nerova.v1.LedgerService.GetTimeline:input_type -> nerova.v1.GetTimelineRequest
+	16, // 16: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
+	17, // 17: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
+	18, // 18: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
+	19, // 19: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
+	20, // 20: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
+	21, // 21: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
+	22, // 22: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
+	23, // 23: nerova.v1.LedgerService.GetBalances:output_type -> nerova.v1.GetBalancesResponse
+	24, // 24: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
+	25, // 25: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
+	26, // 26: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
+	27, // 27: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
+	28, // 28: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
+	29, // 29: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
+	30, // 30: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
+	31, // 31: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
+	32, // 32: nerova.v1.LedgerService.GetTimeline:output_type -> nerova.v1.GetTimelineResponse
+	33, // 33: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -130,6 +134,7 @@ func file_nerova_v1_ledger_proto_init() {
 	file_nerova_v1_statement_proto_init()
 	file_nerova_v1_status_proto_init()
 	file_nerova_v1_submission_proto_init()
+	file_nerova_v1_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

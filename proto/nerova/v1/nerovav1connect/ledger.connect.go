@@ -73,6 +73,9 @@ const (
 	LedgerServiceGetTransitionsProcedure = "/nerova.v1.LedgerService/GetTransitions"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/nerova.v1.LedgerService/GetStatus"
+	// LedgerServiceGetTimelineProcedure is the fully-qualified name of the LedgerService's GetTimeline
+	// RPC.
+	LedgerServiceGetTimelineProcedure = "/nerova.v1.LedgerService/GetTimeline"
 	// LedgerServiceGetUpgradeStatusProcedure is the fully-qualified name of the LedgerService's
 	// GetUpgradeStatus RPC.
 	LedgerServiceGetUpgradeStatusProcedure = "/nerova.v1.LedgerService/GetUpgradeStatus"
@@ -110,6 +113,8 @@ type LedgerServiceClient interface {
 	GetTransitions(context.Context, *v1.GetTransitionsRequest) (*v1.GetTransitionsResponse, error)
 	// GetStatus returns the node's view of itself and its peers.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetTimeline returns when each stage of a recent height ended at this node. It fails with NOT_FOUND for any other height.
+	GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error)
 	// GetUpgradeStatus returns the readiness for the next protocol version.
 	GetUpgradeStatus(context.Context, *v1.GetUpgradeStatusRequest) (*v1.GetUpgradeStatusResponse, error)
 }
@@ -228,6 +233,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getTimeline: connect.NewClient[v1.GetTimelineRequest, v1.GetTimelineResponse](
+			httpClient,
+			baseURL+LedgerServiceGetTimelineProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetTimeline")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getUpgradeStatus: connect.NewClient[v1.GetUpgradeStatusRequest, v1.GetUpgradeStatusResponse](
 			httpClient,
 			baseURL+LedgerServiceGetUpgradeStatusProcedure,
@@ -255,6 +267,7 @@ type ledgerServiceClient struct {
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
 	getTransitions   *connect.Client[v1.GetTransitionsRequest, v1.GetTransitionsResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getTimeline      *connect.Client[v1.GetTimelineRequest, v1.GetTimelineResponse]
 	getUpgradeStatus *connect.Client[v1.GetUpgradeStatusRequest, v1.GetUpgradeStatusResponse]
 }
 
@@ -385,6 +398,15 @@ func (c *ledgerServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRe
 	return nil, err
 }
 
+// GetTimeline calls nerova.v1.LedgerService.GetTimeline.
+func (c *ledgerServiceClient) GetTimeline(ctx context.Context, req *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error) {
+	response, err := c.getTimeline.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetUpgradeStatus calls nerova.v1.LedgerService.GetUpgradeStatus.
 func (c *ledgerServiceClient) GetUpgradeStatus(ctx context.Context, req *v1.GetUpgradeStatusRequest) (*v1.GetUpgradeStatusResponse, error) {
 	response, err := c.getUpgradeStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -426,6 +448,8 @@ type LedgerServiceHandler interface {
 	GetTransitions(context.Context, *v1.GetTransitionsRequest) (*v1.GetTransitionsResponse, error)
 	// GetStatus returns the node's view of itself and its peers.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetTimeline returns when each stage of a recent height ended at this node. It fails with NOT_FOUND for any other height.
+	GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error)
 	// GetUpgradeStatus returns the readiness for the next protocol version.
 	GetUpgradeStatus(context.Context, *v1.GetUpgradeStatusRequest) (*v1.GetUpgradeStatusResponse, error)
 }
@@ -540,6 +564,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetTimelineHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetTimelineProcedure,
+		svc.GetTimeline,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetTimeline")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetUpgradeStatusHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetUpgradeStatusProcedure,
 		svc.GetUpgradeStatus,
@@ -579,6 +610,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetTransitionsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetTimelineProcedure:
+			ledgerServiceGetTimelineHandler.ServeHTTP(w, r)
 		case LedgerServiceGetUpgradeStatusProcedure:
 			ledgerServiceGetUpgradeStatusHandler.ServeHTTP(w, r)
 		default:
@@ -648,6 +681,10 @@ func (UnimplementedLedgerServiceHandler) GetTransitions(context.Context, *v1.Get
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetStatus is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetTimeline(context.Context, *v1.GetTimelineRequest) (*v1.GetTimelineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetTimeline is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetUpgradeStatus(context.Context, *v1.GetUpgradeStatusRequest) (*v1.GetUpgradeStatusResponse, error) {
