@@ -4,6 +4,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
+
 ## Consensus and recovery
 
 - [deterministic-replica](deterministic-replica.md): one event loop that the node and the simulator share.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Checks every model exhaustively, and checks that every mutation fails for the
 # expected reason. An argument selects the cases whose name contains it.
+# JOB_COUNT cases run at once, each in up to MEMORY_LIMIT_MB.
 set -euo pipefail
 
 filter=${1:-}
@@ -10,24 +11,39 @@ for program in spin gcc; do
 done
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
-cp "$model_directory"/*.pml "$build_directory"
-cd "$build_directory"
+job_count=${JOB_COUNT:-2}
+memory_limit_mb=${MEMORY_LIMIT_MB:-12000}
 
-# check_model EXPECTED MODEL [DEFINITION...] requires that the verifier's output
+# run_case EXPECTED MODEL [DEFINITION...] requires that the verifier's output
 # matches the regular expression EXPECTED and that no limit truncated the search.
-check_model() {
+run_case() {
 	local expected=$1 model=$2 name=${*:2} start_seconds=$SECONDS
-	[[ $name == *"$filter"* ]] || return 0
+	cd "$(mktemp -d -p "$build_directory")"
+	cp "$model_directory"/*.pml .
 	spin "${@:3}" -a "$model.pml"
-	gcc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=3000 -o pan pan.c
-	./pan -w24 -n >output || true
+	gcc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM="$memory_limit_mb" -o pan pan.c
+	./pan -w26 -m1000000 -n >output || true
 	if ! grep -Eq "$expected" output || grep -Eq 'depth too small|MEMLIM|out of memory|Interrupted' output; then
 		cat output
 		echo "$name: expected a search within its limits whose output matches '$expected'" >&2
-		exit 1
+		return 1
 	fi
 	printf 'ok  %-74s %s %9d states %3d s\n' "$name" "$(grep -o 'errors: [0-9]*' output)" \
 		"$(awk '/states, stored/ { printf "%d", $1 }' output)" $((SECONDS - start_seconds))
+}
+
+running_count=0
+exit_code=0
+wait_for_case() {
+	wait -n || exit_code=1
+	running_count=$((running_count - 1))
+}
+
+check_model() {
+	[[ ${*:2} == *"$filter"* ]] || return 0
+	((running_count < job_count)) || wait_for_case
+	run_case "$@" &
+	running_count=$((running_count + 1))
 }
 
 no_error='errors: 0'
@@ -35,8 +51,15 @@ disagreement='assertion violated.*decidedBlock=='
 unsupported_confirmation='assertion violated.*decidedBlock!='
 missed_deadline='assertion violated.*deadlineRound'
 deadlock='pan:1: invalid end state'
-low_fence='assertion violated.*fenceHeight'
+low_fence='assertion violated.*forgottenHeight'
 second_certificate='assertion violated.*repeatCounts'
+certified_orphan='assertion violated.*hasCertifiedOrphan'
+committed_orphan='assertion violated.*decidedBlock!=2'
+second_prevote='assertion violated.*(prevotes|prevotedMask)'
+low_early_fence='assertion violated.*forgottenEarlyHeight'
+uncommitted_reply='assertion violated.*chainHeight'
+repeated_step='assertion violated.*isAscending'
+ignored_lock='assertion violated.*obeysLock'
 
 check_model "$no_error" locking
 check_model "$disagreement" locking -DIGNORE_LOCK
@@ -79,3 +102,45 @@ check_model "$low_fence" fence -DPEER_FAULT=UNDETECTED_RESTORE -DMAX_HEIGHT=2
 check_model "$no_error" restore
 check_model "$no_error" restore -DUNDETECTED_COUNT=1
 check_model "$second_certificate" restore -DUNDETECTED_COUNT=2
+
+check_model "$no_error" overlap_parent
+check_model "$disagreement" overlap_parent -DEARLY_BALLOT_CLEARS_LOCK -DROUND_COUNT=2
+check_model "$certified_orphan" overlap_parent -DPRECOMMIT_BEFORE_COMMIT
+check_model "$certified_orphan" overlap_parent -DCOMMIT_PARENT_OF_PREVOTED_BLOCK
+
+check_model "$no_error" overlap_child
+check_model "$disagreement" overlap_child -DIGNORE_LOCK
+check_model "$committed_orphan" overlap_child -DKEEP_ORPHAN_VALID
+check_model "$second_prevote" overlap_child -DDROP_EARLY_BALLOT_AT_COMMIT
+check_model "$second_prevote" overlap_child -DDROP_EARLY_BALLOT_OF_ORPHAN
+
+check_model "$no_error" progress -DOVERLAP
+check_model "$deadlock" progress -DOVERLAP -DEARLY_BALLOT_BLOCKS_ROUNDS
+check_model "$no_error" progress -DORPHAN
+check_model "$missed_deadline" progress -DORPHAN -DDELETE_ORPHAN_AT_COMMIT
+
+check_model "$no_error" fence -DOVERLAP
+check_model "$no_error" fence -DOVERLAP -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=3
+check_model "$low_early_fence" fence -DOVERLAP -DEARLY_MARGIN=0
+check_model "$uncommitted_reply" fence -DOVERLAP -DREPLY_COUNTS_EARLY_BALLOT
+check_model "$no_error" restore -DOVERLAP
+check_model "$second_prevote" restore -DOVERLAP -DEARLY_MARGIN=0
+
+check_model "$no_error" takeover
+check_model "$ignored_lock" takeover -DIGNORE_LOCK
+check_model "$ignored_lock" takeover -DEARLY_BALLOT_CLEARS_LOCK
+check_model "$repeated_step" takeover -DDROP_EARLY_BALLOT_AT_COMMIT
+check_model "$repeated_step|$ignored_lock" takeover -DREPLY_BEFORE_SYNC
+check_model "$repeated_step|$ignored_lock" takeover -DMARK_HOLDS_HIGHEST_BALLOT
+check_model "$repeated_step" takeover -DMARK_IGNORES_EARLY_BALLOT
+check_model "$no_error" takeover -DNODE_CHECKS_LOCK
+check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DIGNORE_EPOCH
+check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DGRANT_OMITS_LOCK
+check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DGRANT_READS_BEFORE_REVOKING
+check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DNODE_IMAGE
+check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DSIGNER_BACKUP
+
+while ((running_count > 0)); do
+	wait_for_case
+done
+exit "$exit_code"

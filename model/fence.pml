@@ -6,6 +6,9 @@
  * Its peers are two correct validators and a Byzantine one, which precommits every
  * height and replies with height 0. From any height on, two other correct
  * validators replace the first two. PEER_FAULT selects a disk fault of peer 0.
+ *
+ * With OVERLAP, a validator that has precommitted a height may prevote round 0 of the
+ * next one. The fence is unchanged, and also forbids that prevote one height above it.
  */
 
 #ifndef MAX_HEIGHT
@@ -22,6 +25,10 @@
 #define SET_MARGIN 2
 #endif
 
+#ifndef EARLY_MARGIN
+#define EARLY_MARGIN 1
+#endif
+
 #define LOST_LOG 1
 #define WIPED_DISK 2
 #define RESTORED_DISK 3
@@ -34,6 +41,7 @@ typedef Validator {
 	byte head;
 	/* The signing record: the height of its ballots, its fence and its stale mark. */
 	byte ballotHeight;
+	bool hasEarlyBallot;
 	byte fenceHeight;
 	bool isStale;
 	/* The handshake of the current process. */
@@ -41,6 +49,7 @@ typedef Validator {
 	byte replyMask;
 	/* Unknown to the validator. Each has at most one fault. */
 	byte forgottenHeight;
+	byte forgottenEarlyHeight;
 	bool hadFault
 }
 
@@ -76,6 +85,8 @@ byte chainHeight;
 /* A reply is at least the parent of every height at which its sender may have signed. */
 #if defined(REPLY_IGNORES_BALLOTS)
 #define REPLY_HEIGHT MAX(self.head, self.fenceHeight - 1)
+#elif defined(REPLY_COUNTS_EARLY_BALLOT)
+#define REPLY_HEIGHT MAX(self.head, MAX(self.ballotHeight + self.hasEarlyBallot, self.fenceHeight) - 1)
 #elif defined(REPLY_IGNORES_FENCE)
 #define REPLY_HEIGHT MAX(self.head, self.ballotHeight - 1)
 #else
@@ -94,6 +105,8 @@ byte chainHeight;
 #define REPLY_OPTION(recipient) \
 	:: d_step { \
 		index != recipient && ACCEPTS_REPLY(recipient) && CAN_REPLY -> \
+		/* Otherwise validators that all restart would wait for a height that needs their votes. */ \
+		assert(REPLY_HEIGHT <= chainHeight || self.fenceHeight > 0); \
 		validators[recipient].replyMask = validators[recipient].replyMask | 1 << index; \
 		validators[recipient].head = MAX(validators[recipient].head, REPLY_HEIGHT) \
 	}
@@ -104,7 +117,9 @@ byte chainHeight;
 inline loseDisk(keptHeight, isDetected) {
 	self.hadFault = true;
 	self.forgottenHeight = self.ballotHeight;
+	self.forgottenEarlyHeight = (self.hasEarlyBallot -> self.ballotHeight + 1 : 0);
 	self.head = 0;
+	self.hasEarlyBallot = false;
 	self.ballotHeight = keptHeight;
 	self.isStale = isDetected;
 	self.isCollecting = true
@@ -113,6 +128,7 @@ inline loseDisk(keptHeight, isDetected) {
 inline setFence() {
 	self.fenceHeight = self.head + FENCE_MARGIN;
 	assert(self.forgottenHeight <= self.fenceHeight);
+	assert(self.forgottenEarlyHeight <= self.fenceHeight + EARLY_MARGIN);
 	self.isStale = false;
 	self.isCollecting = false;
 	self.replyMask = 0
@@ -126,8 +142,13 @@ end:
 	:: d_step {
 		IS_MEMBER(chainHeight + 1) && !self.isStale && self.head <= chainHeight && self.fenceHeight <= chainHeight ->
 		self.head = chainHeight;
+		self.hasEarlyBallot = self.hasEarlyBallot && self.ballotHeight > chainHeight;
 		self.ballotHeight = chainHeight + 1
 	}
+#ifdef OVERLAP
+	/* This also permits an early ballot across a transition, which only adds executions. */
+	:: d_step { !self.isStale && self.ballotHeight == self.head + 1 -> self.hasEarlyBallot = true }
+#endif
 	REPLY_OPTION(0) REPLY_OPTION(SUBJECT)
 	:: d_step { CAN_HAVE_FAULT(LOST_LOG) -> self.hadFault = true; self.head = 0 }
 	:: d_step { CAN_HAVE_FAULT(WIPED_DISK) -> loseDisk(0, true) }

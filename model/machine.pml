@@ -30,6 +30,9 @@ typedef Validator {
 	byte signedStep;
 	byte endedRounds;
 	byte lock;
+	/* Only the models of overlapping heights use these: the block of the early prevote plus one, or zero, and its phase. */
+	byte earlyBallot;
+	byte earlyPhase;
 	/* Volatile state. certified holds the highest known prevote certificate of each block. */
 	byte round;
 	byte highest;
@@ -114,6 +117,15 @@ inline castTimeout() {
 
 /* loopIndex is scratch space within one indivisible step, so it is not part of the state. */
 hidden byte loopIndex;
+
+/* R2, for a block that has turned out to have another parent than the head. */
+inline discardCertificate(block) {
+	self.certified[block] = 0;
+	self.highest = 0;
+	for (loopIndex : 0 .. BLOCK_COUNT - 1) {
+		self.highest = MAX(self.highest, self.certified[loopIndex])
+	}
+}
 
 inline restartValidator() {
 #ifdef FORGET_LOCK

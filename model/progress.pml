@@ -12,6 +12,10 @@
  *
  * Block 1 confirms an upgrade that SUPPORTER_COUNT correct validators run. It
  * must not commit unless they and the faulty validator are a quorum.
+ *
+ * With OVERLAP, a validator that has precommitted may sign an early ballot of the next height.
+ * With ORPHAN, early prevotes may have certified a third block in round 0 whose parent then lost.
+ * A certificate does not name the parent, so a validator learns that from the block's header.
  */
 
 #ifndef ASYNCHRONOUS_ROUND_COUNT
@@ -29,6 +33,10 @@
 #define ROUND_COUNT 6
 #define EMPTY_BLOCK 0
 #define CONFIRMING_BLOCK 1
+#define ORPHAN_BLOCK 2
+#ifdef ORPHAN
+#define BLOCK_COUNT 3
+#endif
 #define IS_LEADERLESS(round) ((round) % 3 == 2)
 #define IS_ASYNCHRONOUS (isInitialized && faultyPower > 0)
 #define IS_STABLE (faultyPower == 0)
@@ -41,6 +49,8 @@
 #endif
 #ifdef REQUIRE_SUPPORT_DESPITE_CERTIFICATE
 #define IS_VALID(block) IS_SUPPORTED(block)
+#elif defined(ORPHAN)
+#define IS_VALID(block) ((block) != ORPHAN_BLOCK)
 #else
 #define IS_VALID(block) true
 #endif
@@ -59,6 +69,22 @@ hidden byte chosenBlock;
 byte expiredRounds[CORRECT_COUNT];
 byte complainedRounds[CORRECT_COUNT];
 byte lossCount;
+bool hasDiscardedOrphan[CORRECT_COUNT];
+
+#ifdef EARLY_BALLOT_BLOCKS_ROUNDS
+#define CAN_SIGN (self.earlyBallot == 0)
+#else
+#define CAN_SIGN true
+#endif
+/* A certificate has correct signers, and each stored the block before its prevote. */
+#ifdef DELETE_ORPHAN_AT_COMMIT
+#define IS_ORPHAN_HEADER_AVAILABLE false
+#else
+#define IS_ORPHAN_HEADER_AVAILABLE true
+#endif
+#define ORPHAN_BALLOT BALLOT(0, ORPHAN_BLOCK)
+#define CARRIED_CERTIFICATE(sender) \
+	(hasDiscardedOrphan[_pid] && timeoutCertificates[sender] == ORPHAN_BALLOT -> 0 : timeoutCertificates[sender])
 
 #define IS_LEGACY (_pid < LEGACY_COUNT)
 #define HAS_EXPIRED (expiredRounds[_pid] > self.round)
@@ -74,7 +100,7 @@ byte lossCount;
 #define CHOICE (IS_ROUND_CERTIFIED -> self.highest : endorsed[_pid])
 
 #define RECEIVE_OPTIONS(sender) \
-	:: d_step { IS_STABLE && timeoutCertificates[sender] > self.highest -> recordCertificate(timeoutCertificates[sender]) } \
+	:: d_step { IS_STABLE && CARRIED_CERTIFICATE(sender) > self.highest -> recordCertificate(timeoutCertificates[sender]) } \
 	:: d_step { \
 		IS_STABLE && CAN_JOIN_TIMEOUT(validators[sender].endedRounds - 1) -> \
 		self.round = validators[sender].endedRounds - 1; \
@@ -99,7 +125,7 @@ inline enterNextRound() {
 #ifndef COUNT_TIMEOUT_BEFORE_CERTIFICATE
 	/* The quorum consists of all correct validators. */
 	for (loopIndex : 0 .. CORRECT_COUNT - 1) {
-		recordCertificate(timeoutCertificates[loopIndex])
+		recordCertificate(CARRIED_CERTIFICATE(loopIndex))
 	}
 #endif
 	self.round = MAX(self.round, self.endedRounds);
@@ -127,6 +153,14 @@ inline stepSynchronously() {
 		recordCertificate(endorsed[_pid])
 	}
 	:: d_step { IS_STABLE && CAN_PRECOMMIT && IS_VALID(BLOCK_OF(self.highest)) -> castPrecommit() }
+#ifdef ORPHAN
+	:: d_step {
+		IS_STABLE && self.highest == ORPHAN_BALLOT && IS_ORPHAN_HEADER_AVAILABLE ->
+		hasDiscardedOrphan[_pid] = true;
+		discardCertificate(ORPHAN_BLOCK);
+		skip
+	}
+#endif
 	:: d_step { IS_STABLE && CAN_END_ROUND -> enterNextRound() }
 	:: d_step { IS_STABLE && !isDecided && STEP < TIMEOUT && HAS_EXPIRED && IS_COMPLAINT_SUPPORTED -> sendTimeout() }
 	:: d_step {
@@ -139,10 +173,16 @@ inline stepSynchronously() {
 	fi
 }
 
-active [CORRECT_COUNT] proctype runValidator() {
+active [CORRECT_COUNT] proctype runValidator() provided (CAN_SIGN) {
 end:
 	do
 	:: atomic { stepAsynchronously(); sortValidators() }
+#ifdef OVERLAP
+	:: atomic { IS_ASYNCHRONOUS && self.lock != 0 && self.earlyBallot == 0 -> self.earlyBallot = 1; sortValidators() }
+#endif
+#ifdef ORPHAN
+	:: atomic { d_step { IS_ASYNCHRONOUS && self.round == 0 && STEP == NO_STEP -> castPrevote(ORPHAN_BLOCK) }; sortValidators() }
+#endif
 	:: stepSynchronously()
 	od
 }

@@ -5,6 +5,9 @@
  * The first UNDETECTED_COUNT validators do not notice their restore. A validator
  * with an intact record precommits one block per height, which locking.pml justifies.
  * The handshake is one step here; fence.pml splits it into its messages.
+ *
+ * With OVERLAP, the prevote of round 0 is a step of its own, which may follow the precommit
+ * of the parent height. A validator that notices its restore must not sign it twice.
  */
 
 #define VALIDATOR_COUNT 4
@@ -15,14 +18,20 @@
 #define UNDETECTED_COUNT 0
 #endif
 
+#ifndef EARLY_MARGIN
+#define EARLY_MARGIN 1
+#endif
+
 typedef Validator {
 	byte head;
 	byte ballotHeight;
+	byte prevoteHeight;
 	byte fenceHeight;
 	bool isStale;
 	bool isStarting;
 	/* Unknown to the validator: a bit for each height that its key has signed. */
 	byte signedMask;
+	byte prevotedMask;
 	bool wasRestored
 }
 
@@ -43,9 +52,19 @@ byte repeatCounts[MAX_HEIGHT + 2];
 		self.wasRestored = true; \
 		self.head = MAX(height, 1) - 1; \
 		self.ballotHeight = height; \
+		self.prevoteHeight = (self.prevotedMask >> height & 1 -> height : 0); \
 		self.isStale = index >= UNDETECTED_COUNT; \
 		self.isStarting = true \
 	}
+
+#define CAN_PREVOTE(height) (!self.isStarting && (height) <= MAX_HEIGHT && (height) > MAX(self.prevoteHeight, self.ballotHeight) && \
+	(self.fenceHeight == 0 || (height) > self.fenceHeight + EARLY_MARGIN))
+
+inline castPrevote(height) {
+	self.prevoteHeight = height;
+	assert(!(self.prevotedMask >> self.prevoteHeight & 1));
+	self.prevotedMask = self.prevotedMask | 1 << self.prevoteHeight
+}
 
 proctype runValidator(byte index) {
 end:
@@ -61,6 +80,11 @@ end:
 		self.signedMask = self.signedMask | 1 << self.ballotHeight;
 		assert(signerCounts[self.ballotHeight] + repeatCounts[self.ballotHeight] < 2 * QUORUM)
 	}
+#ifdef OVERLAP
+	/* Only validator 1 prevotes, because no other validator depends on it. */
+	:: d_step { index == 1 && CAN_PREVOTE(self.head + 1) -> castPrevote(self.head + 1) }
+	:: d_step { index == 1 && self.ballotHeight == self.head + 1 && CAN_PREVOTE(self.head + 2) -> castPrevote(self.head + 2) }
+#endif
 	RESTORE_OPTION(0) RESTORE_OPTION(1) RESTORE_OPTION(2)
 	:: d_step {
 		self.isStarting && IS_COUNTED(0) + IS_COUNTED(1) + IS_COUNTED(2) + IS_COUNTED(3) >= QUORUM ->

@@ -6,8 +6,8 @@
 hidden byte swappedValue;
 
 /* Ties only weaken the reduction. */
-#define SORT_KEY(v) (((((v.signedRound * 4 + v.signedStep) * 8 + v.endedRounds) * 16 + v.lock) * 8 + v.round) * 256 + \
-	v.certified[0] * 16 + v.certified[1])
+#define SORT_KEY(v) ((((((v.signedRound * 4 + v.signedStep) * 8 + v.endedRounds) * 16 + v.lock) * 8 + v.round) * 256 + \
+	v.certified[0] * 16 + v.certified[1]) * 8 + v.earlyBallot * 2 + v.earlyPhase)
 
 #define SWAP_FIELD(field) \
 	swappedValue = validators[left].field; \
@@ -22,6 +22,8 @@ inline orderPair(left, right) {
 		SWAP_FIELD(signedStep);
 		SWAP_FIELD(endedRounds);
 		SWAP_FIELD(lock);
+		SWAP_FIELD(earlyBallot);
+		SWAP_FIELD(earlyPhase);
 		SWAP_FIELD(round);
 		SWAP_FIELD(highest);
 		for (loopIndex : 0 .. BLOCK_COUNT - 1) {
