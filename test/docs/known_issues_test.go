@@ -28,11 +28,16 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 			return err
 		}))
 	}
+	// The simulator lists its expected failures in a table, with their shares of failing seeds.
+	table, err := fs.ReadFile(repository, "internal/testnet/sim/known_failures_test.go")
+	require.NoError(t, err)
+	testName := regexp.MustCompile(`\bTest[A-Z]\w+`)
+	markedNames = append(markedNames, slices.Compact(testName.FindAllString(string(table), -1))...)
 	var listedNames []string
 	for _, page := range []string{"README.md", "docs/known-issues.md"} {
 		content, err := fs.ReadFile(repository, page)
 		require.NoError(t, err)
-		listedNames = append(listedNames, regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(content), -1)...)
+		listedNames = append(listedNames, testName.FindAllString(string(content), -1)...)
 	}
 	slices.Sort(listedNames)
 	require.ElementsMatch(t, markedNames, slices.Compact(listedNames))

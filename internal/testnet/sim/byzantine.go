@@ -47,6 +47,8 @@ var behaviors = []behavior{
 	abandonedOutline, lateProposal, totalCensorship, partialCensorship, withheldShards, wrongCopies, selectiveOffer, hiddenOffer, falseReports,
 }
 
+func (p *process) getAttackStream() random { return p.getStream("attack") }
+
 func (p *process) isMisbehaving() bool { return p.host.isByzantine && p.simulation.isFaultPhase() }
 
 func (s *simulation) sendAsByzantine(p *process, message wire.Message, recipients []protocol.PublicKey) {
@@ -57,7 +59,7 @@ func (s *simulation) sendAsByzantine(p *process, message wire.Message, recipient
 			return hearsOriginal != (p.host.index == p.host.keyIndex)
 		})
 	}
-	for _, index := range s.random.Perm(len(s.plan.behaviors)) {
+	for _, index := range p.getAttackStream().Perm(len(s.plan.behaviors)) {
 		if selected := s.plan.behaviors[index]; selected.replace != nil && selected.replace(p, message, recipients) {
 			s.incrementCounter("byzantine/" + selected.name)
 			return
@@ -85,9 +87,9 @@ func (p *process) forgeVote(ballot protocol.Ballot) protocol.Vote {
 	return protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(index), Signature: p.host.key.Sign(ballot.ComputeDigest(ledger.system.Genesis))}
 }
 
-func (s *simulation) splitRecipients(recipients []protocol.PublicKey) (groups [2][]protocol.PublicKey) {
+func (p *process) splitRecipients(recipients []protocol.PublicKey) (groups [2][]protocol.PublicKey) {
 	for _, key := range recipients {
-		index := s.random.IntN(2)
+		index := p.getAttackStream().IntN(2)
 		groups[index] = append(groups[index], key)
 	}
 	return groups
@@ -114,7 +116,7 @@ func withholdData(_ *process, message wire.Message, _ []protocol.PublicKey) bool
 }
 
 func sendToSubset(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
-	p.simulation.sendMessage(p, message, p.simulation.splitRecipients(recipients)[0])
+	p.simulation.sendMessage(p, message, p.splitRecipients(recipients)[0])
 	return true
 }
 
@@ -136,7 +138,7 @@ func signWrongly(p *process, message wire.Message, recipients []protocol.PublicK
 	if !isVote {
 		return false
 	}
-	switch p.simulation.random.IntN(3) {
+	switch p.getAttackStream().IntN(3) {
 	case 0:
 		forged.Vote.Signature[0]++
 	case 1:
@@ -151,7 +153,7 @@ func signWrongly(p *process, message wire.Message, recipients []protocol.PublicK
 
 func falsifyHeight(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
-	height := drawElement(s.random, 0, p.height/2, p.height+1, p.height+3, p.height+1000, math.MaxUint64)
+	height := drawElement(p.getAttackStream(), 0, p.height/2, p.height+1, p.height+3, p.height+1000, math.MaxUint64)
 	switch forged := message.(type) {
 	case wire.Status:
 		forged.Height = height
@@ -168,8 +170,8 @@ func falsifyHeight(p *process, message wire.Message, recipients []protocol.Publi
 		s.sendMessage(p, forged, recipients)
 	case wire.Vote:
 		timeout := protocol.Ballot{
-			Version: forged.Vote.Version, Height: drawElement(s.random, forged.Vote.Height, height),
-			Round: drawElement(s.random, forged.Vote.Round+1, math.MaxUint32), Type: protocol.VoteTimeout,
+			Version: forged.Vote.Version, Height: drawElement(p.getAttackStream(), forged.Vote.Height, height),
+			Round: drawElement(p.getAttackStream(), forged.Vote.Round+1, math.MaxUint32), Type: protocol.VoteTimeout,
 		}
 		s.sendMessage(p, message, recipients)
 		s.sendMessage(p, wire.Vote{Vote: p.forgeVote(timeout)}, recipients)
@@ -185,7 +187,7 @@ func falsifyOutline(p *process, message wire.Message, recipients []protocol.Publ
 	s := p.simulation
 	if reply, isReply := message.(wire.Votes); isReply && len(reply.Proposals) > 0 {
 		reply.Proposals = slices.Clone(reply.Proposals)
-		reply.Proposals[0].Segments = []protocol.Hash{{byte(s.random.Uint32())}}
+		reply.Proposals[0].Segments = []protocol.Hash{{byte(p.getAttackStream().Uint32())}}
 		s.sendMessage(p, reply, recipients)
 		return true
 	}
@@ -193,9 +195,9 @@ func falsifyOutline(p *process, message wire.Message, recipients []protocol.Publ
 	if !isOutline {
 		return false
 	}
-	switch s.random.IntN(5) {
+	switch p.getAttackStream().IntN(5) {
 	case 0:
-		forged.TimeMs = drawElement(s.random, 0, forged.TimeMs+1, math.MaxUint64)
+		forged.TimeMs = drawElement(p.getAttackStream(), 0, forged.TimeMs+1, math.MaxUint64)
 	case 1:
 		forged.NextVersion++
 	case 2:
@@ -203,7 +205,7 @@ func falsifyOutline(p *process, message wire.Message, recipients []protocol.Publ
 	case 3:
 		forged.Segments = slices.Repeat(forged.Segments[:min(1, len(forged.Segments))], 2)
 	default:
-		forged.Excluded = wire.Bitmap{byte(s.random.Uint32())}
+		forged.Excluded = wire.Bitmap{byte(p.getAttackStream().Uint32())}
 	}
 	s.sendMessage(p, forged, recipients)
 	return true
@@ -212,7 +214,7 @@ func falsifyOutline(p *process, message wire.Message, recipients []protocol.Publ
 // corruptMessage changes one byte, if the result still decodes.
 func corruptMessage(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s, payload := p.simulation, codec.Encode(message)
-	payload[s.random.IntN(len(payload))] += drawElement[byte](s.random, 1, 128, 255)
+	payload[p.getAttackStream().IntN(len(payload))] += drawElement[byte](p.getAttackStream(), 1, 128, 255)
 	corrupted, err := wire.Decode(message.Kind(), payload)
 	if err == nil {
 		s.sendMessage(p, corrupted, recipients)
@@ -223,12 +225,12 @@ func corruptMessage(p *process, message wire.Message, recipients []protocol.Publ
 // replayMessage later sends another host's message as its own, intact or corrupted.
 func replayMessage(p *process, _ *host, message wire.Message) bool {
 	s := p.simulation
-	if !s.drawByzantineTurn() {
+	if !p.drawByzantineTurn() {
 		return false
 	}
-	p.scheduleEvent(s.random.drawDuration(0, min(maxMessageDelay, s.plan.faultsEndAt-s.now)), func() {
-		recipients := []protocol.PublicKey{drawElement(s.random, s.hosts...).key.PublicKey()}
-		if s.random.drawBool(50) || !corruptMessage(p, message, recipients) {
+	p.scheduleEvent(p.getAttackStream().drawDuration(0, min(maxMessageDelay, s.plan.faultsEndAt-s.now)), func() {
+		recipients := []protocol.PublicKey{drawElement(p.getAttackStream(), s.hosts...).key.PublicKey()}
+		if p.getAttackStream().drawBool(50) || !corruptMessage(p, message, recipients) {
 			s.sendMessage(p, message, recipients)
 		}
 	})
@@ -242,7 +244,7 @@ func echoVote(p *process, source *host, message wire.Message) bool {
 	received, isVote := message.(wire.Vote)
 	// The limit bounds the signatures per step in a large network.
 	const meanRecipientCount = 8
-	if !isVote || s.random.IntN(len(s.hosts)) >= meanRecipientCount || s.random.drawBool(30) {
+	if !isVote || p.getAttackStream().IntN(len(s.hosts)) >= meanRecipientCount || p.getAttackStream().drawBool(30) {
 		return false
 	}
 	s.sendMessage(p, wire.Vote{Vote: p.forgeVote(received.Vote.Ballot)}, []protocol.PublicKey{source.key.PublicKey()})
@@ -250,11 +252,13 @@ func echoVote(p *process, source *host, message wire.Message) bool {
 }
 
 func proposeOutOfTurn(p *process, _ *host, message wire.Message) bool {
-	return message.Kind() == wire.KindProposal && p.simulation.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
+	return message.Kind() == wire.KindProposal && p.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
 }
 
 // drawByzantineTurn selects about one of the Byzantine hosts that react to a broadcast.
-func (s *simulation) drawByzantineTurn() bool { return s.random.IntN(len(s.hosts)) < 3 }
+func (p *process) drawByzantineTurn() bool {
+	return p.getAttackStream().IntN(len(p.simulation.hosts)) < 3
+}
 
 func disputeFalsely(p *process, _ *host, message wire.Message) bool {
 	proposal, isProposal := message.(wire.Proposal)
@@ -268,7 +272,7 @@ func (p *process) sendFalseDispute(header protocol.Header) {
 	s := p.simulation
 	dispute := wire.Dispute{Reference: wire.Reference{Height: header.Height, Hash: header.ComputeHash()}}
 	for index := range int(header.TransactionCount) + 8 {
-		if s.random.drawBool(50) {
+		if p.getAttackStream().drawBool(50) {
 			dispute.Causes.Add(index)
 		}
 	}
@@ -279,11 +283,11 @@ func (p *process) sendFalseDispute(header protocol.Header) {
 func complainFalsely(p *process, _ *host, message wire.Message) bool {
 	s := p.simulation
 	vote, isVote := extractVote(message)
-	if !isVote || !s.drawByzantineTurn() {
+	if !isVote || !p.drawByzantineTurn() {
 		return false
 	}
-	groups, height := s.splitRecipients(s.listKeys()), vote.Height+s.random.Uint64N(2)
-	s.sendMessage(p, wire.Complaint{Height: height, Round: drawElement(s.random, 0, vote.Round, math.MaxUint32)}, groups[0])
+	groups, height := p.splitRecipients(s.listKeys()), vote.Height+p.getAttackStream().Uint64N(2)
+	s.sendMessage(p, wire.Complaint{Height: height, Round: drawElement(p.getAttackStream(), 0, vote.Round, math.MaxUint32)}, groups[0])
 	s.sendMessage(p, wire.ProposalIntent{Height: height}, groups[1])
 	return true
 }
@@ -291,12 +295,12 @@ func complainFalsely(p *process, _ *host, message wire.Message) bool {
 // signalFalsely withdraws the validator's readiness, or signals rules that no release has.
 func signalFalsely(p *process, _ *host, message wire.Message) bool {
 	s := p.simulation
-	if message.Kind() != wire.KindProposal || !s.drawByzantineTurn() || !s.random.drawBool(20) {
+	if message.Kind() != wire.KindProposal || !p.drawByzantineTurn() || !p.getAttackStream().drawBool(20) {
 		return false
 	}
 	committed, _ := s.ledger.system.FindSignal(p.host.key.PublicKey())
 	versions := s.ledger.registry.Supported()[:s.ledger.system.Version]
-	if s.random.drawBool(70) {
+	if p.getAttackStream().drawBool(70) {
 		versions = append(versions, protocol.VersionDigest{Version: s.ledger.system.Version + 1, Digest: protocol.Hash{1}})
 	}
 	return p.pool.Add(s.signOperation(protocol.Signal{Counter: committed.Counter + 1, Versions: versions}, shortValidity, p.host.key), nil) == nil
@@ -305,11 +309,11 @@ func signalFalsely(p *process, _ *host, message wire.Message) bool {
 func forwardInvalidTransactions(p *process, _ *host, message wire.Message) bool {
 	s := p.simulation
 	proposal, isProposal := message.(wire.Proposal)
-	if !isProposal || !s.drawByzantineTurn() {
+	if !isProposal || !p.drawByzantineTurn() {
 		return false
 	}
 	// Height 0 asks the recipient to adopt the transactions, as from a follower.
-	height := drawElement(s.random, 0, proposal.Header.Height+1)
-	s.sendMessage(p, wire.Forward{Height: height, Transactions: sigverify.AttachHints(s.createInvalidPayload()...)}, s.listKeys())
+	height := drawElement(p.getAttackStream(), 0, proposal.Header.Height+1)
+	s.sendMessage(p, wire.Forward{Height: height, Transactions: sigverify.AttachHints(p.createInvalidPayload()...)}, s.listKeys())
 	return true
 }

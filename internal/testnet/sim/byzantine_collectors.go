@@ -90,10 +90,10 @@ func forgeBundle(p *process, message wire.Message, recipients []protocol.PublicK
 	for index := range signatures {
 		signatures[index] = protocol.CertificateSignature{ValidatorIndex: uint16(index), Signature: signature}
 	}
-	if s.random.drawBool(50) {
+	if p.getAttackStream().drawBool(50) {
 		bundle.Votes = []wire.Signed[protocol.Ballot]{{Statement: ballot, Signatures: signatures}}
 	} else {
-		notice := drawElement(s.random,
+		notice := drawElement(p.getAttackStream(),
 			wire.Notice{Type: wire.NoticeComplaint, Sequence: 1000, Height: bundle.Height, Round: ballot.Round},
 			wire.Notice{Type: wire.NoticeAcknowledgement, Sequence: 1000, Acknowledged: strings.Repeat("\xff", len(s.hosts)/8+1)})
 		bundle.Notices = []wire.Signed[wire.Notice]{{Statement: notice, Signatures: signatures}}

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// firstRoutingRelease is the first release whose validators route around missing links.
-	firstRoutingRelease = 4
 	// maxFastHopCount is the longest path, in links, over which maxBlockGap is promised.
 	maxFastHopCount = 3
 	// unreachable exceeds every hop count.
@@ -18,7 +16,7 @@ const (
 type hopCounts [][]int
 
 // computeHopCounts finds the paths between the hosts that have no fault. A path
-// of several links consists of validators on firstRoutingRelease or later.
+// of several links consists of validators.
 func (s *simulation) computeHopCounts() hopCounts {
 	counts := make(hopCounts, len(s.hosts))
 	var healthy []*host
@@ -37,7 +35,7 @@ func (s *simulation) computeHopCounts() hopCounts {
 		healthy = append(healthy, target)
 		// A validator that still replays the blocks from before its admission cannot know that it should relay.
 		isAdmitted := getPower(s.ledger.getValidators(target.process.height+1), target) > 0
-		if target.process.build.release >= firstRoutingRelease && isAdmitted && getPower(s.ledger.system.Validators, target) > 0 {
+		if isAdmitted && getPower(s.ledger.system.Validators, target) > 0 {
 			routers = append(routers, index)
 		}
 	}

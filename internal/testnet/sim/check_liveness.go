@@ -30,6 +30,9 @@ const (
 	maxRecoveryDelay = 120 * time.Second
 )
 
+// livenessProperties bound a delay. Every other property is one of safety.
+var livenessProperties = []string{"block_gap", "settlement", "catch_up", "recovery"}
+
 func (s *simulation) checkLiveness() {
 	s.updateConnectedHosts()
 	for _, target := range s.hosts {

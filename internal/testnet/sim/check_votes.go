@@ -135,7 +135,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	case protocol.VotePrecommit:
 		s.checkPrecommit(p, vote.Ballot)
 	}
-	if s.random.IntN(durabilityCheckInterval*len(s.hosts)) == 0 {
+	if p.getStream("durability_check").IntN(durabilityCheckInterval*len(s.hosts)) == 0 {
 		s.checkDurability(p, vote.Ballot)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // newCollectingNetwork returns validators of the latest release that vote through collectors. None has started yet.
-func newCollectingNetwork(t *testing.T, validatorCount int) *simulation {
+func newCollectingNetwork(t *seededTest, validatorCount int) *simulation {
 	t.Helper()
 	s := newScenario(t, validatorCount, func(p *plan) {
 		p.genesisVersion, p.targetVersion, p.minRelease, p.isScripted = release.Number-1, release.Number, release.Number, true
@@ -24,10 +24,10 @@ func newCollectingNetwork(t *testing.T, validatorCount int) *simulation {
 }
 
 // requireBlockEverySecond runs s for blockCount seconds, in which no round may fail and every correct node must stay current.
-func requireBlockEverySecond(t *testing.T, s *simulation, blockCount int) {
+func requireBlockEverySecond(t *seededTest, s *simulation, blockCount int) {
 	t.Helper()
 	startHeight := s.ledger.header.Height
-	s.observeBlock = func(round uint32) { require.Zero(t, round, "round of height %d", s.ledger.header.Height) }
+	s.observeBlock = func(round uint32) { require.Zero(t, round, "a round fails at height %d", s.ledger.header.Height) }
 	for range blockCount {
 		s.runTicksUntil(s.now + time.Second)
 		for _, target := range s.hosts {
@@ -35,14 +35,16 @@ func requireBlockEverySecond(t *testing.T, s *simulation, blockCount int) {
 		}
 	}
 	s.observeBlock = nil
-	require.Nil(t, s.result.Violation)
+	t.requireNoViolation(s.result)
 	require.InDelta(t, blockCount, s.ledger.header.Height-startHeight, 1)
 }
 
 func TestFixedSeedsWithCollectors(t *testing.T) {
-	for seed := range uint64(10) {
+	t.Parallel()
+	for index := range 5 * *seedCountFlag {
+		seed := 5**firstSeedFlag + index
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && seed > 0 {
+			if testing.Short() && index > 0 {
 				t.Skip("one schedule suffices for the race detector")
 			}
 			t.Parallel()
@@ -56,47 +58,50 @@ func TestFixedSeedsWithCollectors(t *testing.T) {
 // Any message from every validator to every other would exceed the bound by itself.
 // Bundles between collectors do not count, because a third of so small a set collects.
 func TestCollectorsLeaveNoMessageFromEveryValidatorToEveryOther(t *testing.T) {
-	const validatorCount, secondCount = 64, 4
-	s := newCollectingNetwork(t, validatorCount)
-	counts := map[string]int{}
-	requireBound := func(senderCount int) {
-		totalCount := 0
-		for _, count := range counts {
-			totalCount += count
+	runOnSeeds(t, func(t *seededTest) {
+		const validatorCount, secondCount = 64, 4
+		s := newCollectingNetwork(t, validatorCount)
+		counts := map[string]int{}
+		requireBound := func(senderCount int) {
+			totalCount := 0
+			for _, count := range counts {
+				totalCount += count
+			}
+			t.Log(totalCount/senderCount/secondCount, counts)
+			require.Zero(t, counts["Hello"]+counts["Vote"]+counts["Complaint"]+counts["ProposalIntent"], "%v", counts)
+			require.Less(t, totalCount, (validatorCount-1)*senderCount*secondCount, "%v", counts)
+			clear(counts)
 		}
-		t.Log(totalCount/senderCount/secondCount, counts)
-		require.Zero(t, counts["Hello"]+counts["Vote"]+counts["Complaint"]+counts["ProposalIntent"], "%v", counts)
-		require.Less(t, totalCount, (validatorCount-1)*senderCount*secondCount, "%v", counts)
-		clear(counts)
-	}
-	s.runTicksUntil(6 * time.Second)
-	s.observeSend = func(_ *host, message wire.Message) {
-		if bundle, _ := message.(wire.Bundle); bundle.Stage != wire.BundleShare {
-			counts[getMessageName(message)]++
+		s.runTicksUntil(6 * time.Second)
+		s.observeSend = func(_ *host, message wire.Message) {
+			if bundle, _ := message.(wire.Bundle); bundle.Stage != wire.BundleShare {
+				counts[getMessageName(message)]++
+			}
 		}
-	}
-	requireBlockEverySecond(t, s, secondCount)
-	requireBound(validatorCount)
+		requireBlockEverySecond(t, s, secondCount)
+		requireBound(validatorCount)
 
-	const maxFaultyCount = (validatorCount - 1) / 3
-	proposers := s.listNextProposers()
-	for _, proposer := range proposers[:maxFaultyCount] {
-		pauseProcess(s, proposer, time.Minute)
-	}
-	startHeight := s.ledger.header.Height
-	s.runTicksUntil(s.now + secondCount*time.Second)
-	require.GreaterOrEqual(t, s.ledger.header.Height, startHeight+secondCount-2)
-	requireBound(validatorCount - maxFaultyCount)
+		const maxFaultyCount = (validatorCount - 1) / 3
+		proposers := s.listNextProposers()
+		for _, proposer := range proposers[:maxFaultyCount] {
+			pauseProcess(s, proposer, time.Minute)
+		}
+		startHeight := s.ledger.header.Height
+		s.runTicksUntil(s.now + secondCount*time.Second)
+		require.GreaterOrEqual(t, s.ledger.header.Height, startHeight+secondCount-2)
+		requireBound(validatorCount - maxFaultyCount)
 
-	pauseProcess(s, proposers[maxFaultyCount], time.Minute)
-	s.runTicksUntil(s.now + secondCount*time.Second)
-	requireBound(validatorCount - maxFaultyCount - 1)
-	require.Nil(t, s.result.Violation)
+		pauseProcess(s, proposers[maxFaultyCount], time.Minute)
+		s.runTicksUntil(s.now + secondCount*time.Second)
+		requireBound(validatorCount - maxFaultyCount - 1)
+		t.requireNoViolation(s.result)
+	})
 }
 
 func TestFaultyThirdOfCollectorsFailsNoRound(t *testing.T) {
+	t.Parallel()
 	for _, selected := range collectorBehaviors {
-		t.Run(selected.name, func(t *testing.T) {
+		runCaseOnSeeds(t, selected.name, func(t *seededTest) {
 			s := newCollectingNetwork(t, 16)
 			s.runTicksUntil(4 * time.Second)
 			s.plan.behaviors = []behavior{selected}
@@ -113,74 +118,82 @@ func TestFaultyThirdOfCollectorsFailsNoRound(t *testing.T) {
 }
 
 func TestEarlierReleasesGetDirectVotesBesideCollectors(t *testing.T) {
-	s := newCollectingNetwork(t, 12)
-	// Neither release has a quorum alone, and no vote is repaired.
-	for _, target := range s.hosts[:5] {
-		target.build.release--
-	}
-	s.runTicksUntil(4 * time.Second)
-	bundleCount := 0
-	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
-		if message.Kind() == wire.KindBundle {
-			bundleCount++
-			require.Equal(t, release.Number, min(source.build.release, destination.build.release))
+	runOnSeeds(t, func(t *seededTest) {
+		s := newCollectingNetwork(t, 12)
+		// Neither release has a quorum alone, and no vote is repaired.
+		for _, target := range s.hosts[:5] {
+			target.build.release = OldestRelease
 		}
-		return message.Kind() == wire.KindVotes || message.Kind() == wire.KindBlock
-	}
-	requireBlockEverySecond(t, s, 10)
-	require.Positive(t, bundleCount)
+		s.runTicksUntil(4 * time.Second)
+		bundleCount := 0
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			if message.Kind() == wire.KindBundle {
+				bundleCount++
+				require.Equal(t, release.Number, min(source.build.release, destination.build.release))
+			}
+			return message.Kind() == wire.KindVotes || message.Kind() == wire.KindBlock
+		}
+		requireBlockEverySecond(t, s, 10)
+		require.Positive(t, bundleCount)
+	})
 }
 
 func TestEveryValidatorReturnsTheLastCollectedVoteToARestartedOne(t *testing.T) {
-	s := newCollectingNetwork(t, 16)
-	s.runTicksUntil(4 * time.Second)
-	height := s.ledger.header.Height + 1
-	for s.ledger.header.Height < height {
-		s.runTick()
-	}
-	// The precommit of the most distant validator is relayed only after the commit.
-	restarted := slices.MaxFunc(s.hosts, func(a, b *host) int { return a.region - b.region })
-	s.runTicksUntil(s.now + 300*time.Millisecond)
-	lastVotes := map[*host]protocol.Ballot{}
-	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
-		if reply, isReply := message.(wire.HelloReply); isReply && destination == restarted {
-			require.NotNil(t, reply.LastVote)
-			lastVotes[source] = reply.LastVote.Ballot
+	runOnSeeds(t, func(t *seededTest) {
+		s := newCollectingNetwork(t, 16)
+		s.runTicksUntil(4 * time.Second)
+		height := s.ledger.header.Height + 1
+		for s.ledger.header.Height < height {
+			s.runTick()
 		}
-		return false
-	}
-	expected := restarted.process.signer.Record().GetLastBallot()
-	s.killHost(restarted, 0)
-	s.runTicksUntil(s.now + 400*time.Millisecond)
-	require.Equal(t, height, expected.Height)
-	require.Greater(t, len(lastVotes), 2*len(s.hosts)/3)
-	for source, actual := range lastVotes {
-		require.Equal(t, expected, actual, "reply of %s", source)
-	}
+		// The precommit of the most distant validator is relayed only after the commit.
+		restarted := slices.MaxFunc(s.hosts, func(a, b *host) int { return a.region - b.region })
+		s.runTicksUntil(s.now + 300*time.Millisecond)
+		lastVotes := map[*host]protocol.Ballot{}
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			if reply, isReply := message.(wire.HelloReply); isReply && destination == restarted {
+				require.NotNil(t, reply.LastVote)
+				lastVotes[source] = reply.LastVote.Ballot
+			}
+			return false
+		}
+		expected := restarted.process.signer.Record().GetLastBallot()
+		s.killHost(restarted, 0)
+		s.runTicksUntil(s.now + 400*time.Millisecond)
+		require.Equal(t, height, expected.Height)
+		require.Greater(t, len(lastVotes), 2*len(s.hosts)/3)
+		for source, actual := range lastVotes {
+			require.Equal(t, expected, actual, "reply of %s", source)
+		}
+	})
 }
 
 func TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum(t *testing.T) {
-	s := newCollectingNetwork(t, 16)
-	s.runTicksUntil(4 * time.Second)
-	s.cutLinks(s.hosts[:4], func(int, int, int) bool { return true }, false, time.Minute)
-	s.observeSend = func(source *host, message wire.Message) {
-		flooded, _ := message.(wire.LinkStates)
-		require.Empty(t, flooded.States, "%s at %s", source, s.now)
-	}
-	// No other validator can claim a demand either.
-	injectMessage(s.hosts[4], s.hosts[0], wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{wire.ComputeNodeID(s.hosts[1].key.PublicKey())}})
-	s.runTicksUntil(s.now + 10*time.Second)
-	requireBlockEverySecond(t, s, 20)
+	runOnSeeds(t, func(t *seededTest) {
+		s := newCollectingNetwork(t, 16)
+		s.runTicksUntil(4 * time.Second)
+		s.cutLinks(s.hosts[:4], func(int, int, int) bool { return true }, false, time.Minute)
+		s.observeSend = func(source *host, message wire.Message) {
+			flooded, _ := message.(wire.LinkStates)
+			require.Empty(t, flooded.States, "%s sends link states at %s", source, s.now)
+		}
+		// No other validator can claim a demand either.
+		injectMessage(s.hosts[4], s.hosts[0], wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{wire.ComputeNodeID(s.hosts[1].key.PublicKey())}})
+		s.runTicksUntil(s.now + 10*time.Second)
+		requireBlockEverySecond(t, s, 20)
+	})
 }
 
 func TestRestartedEndsOfALineReachAQuorumBesideCollectors(t *testing.T) {
-	s := newCollectingNetwork(t, 4)
-	s.runTicksUntil(4 * time.Second)
-	s.cutLinks(s.hosts, func(first, second, _ int) bool { return max(first, second)-min(first, second) > 1 }, false, time.Minute)
-	s.killHost(s.hosts[0], 0)
-	s.killHost(s.hosts[3], 0)
-	startHeight := s.ledger.header.Height
-	s.runTicksUntil(s.now + 10*time.Second)
-	require.Nil(t, s.result.Violation)
-	require.Greater(t, s.ledger.header.Height, startHeight+1)
+	runOnSeeds(t, func(t *seededTest) {
+		s := newCollectingNetwork(t, 4)
+		s.runTicksUntil(4 * time.Second)
+		s.cutLinks(s.hosts, func(first, second, _ int) bool { return max(first, second)-min(first, second) > 1 }, false, time.Minute)
+		s.killHost(s.hosts[0], 0)
+		s.killHost(s.hosts[3], 0)
+		startHeight := s.ledger.header.Height
+		s.runTicksUntil(s.now + 10*time.Second)
+		t.requireNoViolation(s.result)
+		require.Greater(t, s.ledger.header.Height, startHeight+1)
+	})
 }

@@ -32,7 +32,7 @@ func (p *process) updateTimer() {
 		return
 	}
 	p.timerDeadline = deadline
-	lateness := p.simulation.random.drawDuration(10*time.Microsecond, time.Millisecond)
+	lateness := p.getStream("timer").drawDuration(10*time.Microsecond, time.Millisecond)
 	p.scheduleEvent(max(0, deadline-p.Now())+lateness, func() {
 		if p.timerDeadline == deadline {
 			p.timerDeadline = never
@@ -54,15 +54,16 @@ func (p *process) RunAsync(task effect.Run, done func(error)) {
 }
 
 func (p *process) drawWorkDelay() time.Duration {
+	r := p.getStream("worker")
 	switch s := p.simulation; {
 	case s.now < p.host.workStalledUntil:
 		return p.host.workStalledUntil - s.now
 	case s.now < p.host.slowUntil:
-		return s.random.drawDuration(0, min(400*time.Millisecond, p.host.slowUntil-s.now))
-	case s.random.drawBool(3):
-		return s.random.drawDuration(0, 30*time.Millisecond)
+		return r.drawDuration(0, min(400*time.Millisecond, p.host.slowUntil-s.now))
+	case r.drawBool(3):
+		return r.drawDuration(0, 30*time.Millisecond)
 	default:
-		return s.random.drawDuration(0, 2*time.Millisecond)
+		return r.drawDuration(0, 2*time.Millisecond)
 	}
 }
 
@@ -83,6 +84,9 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 		return
 	}
 	for _, vote := range listOwnVotes(message) {
+		if vote.Type == protocol.VotePrecommit && !s.votes.hasSent(p.host, vote.Ballot) {
+			s.restartWitness(p)
+		}
 		s.checkVote(p, vote)
 	}
 	if outline, isOutline := message.(wire.Outline); isOutline {
@@ -101,7 +105,8 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 
 // needsHints gives one host an older processor in every other random schedule.
 func (p *process) needsHints() bool {
-	return p.host.index == 0 && p.simulation.options.Seed%2 == 1 && !p.simulation.plan.isScripted
+	s := p.simulation
+	return s.plan.needsHints || p.host.index == 0 && s.options.Seed%2 == 1 && !s.plan.isScripted
 }
 
 func (p *process) getCapabilities() transport.Capabilities {

@@ -27,6 +27,7 @@ var faults = []fault{
 	newHostFault("slow_workers", slowWorkers),
 	newHostFault("slow_disk", slowDisk),
 	newHostFault("slow_cpu", slowCPU),
+	newHostFault("narrow_link", narrowLink),
 	newHostFault("clock_step", stepClock),
 	newHostFault("kill", killProcess),
 	newHostFault("power_loss", losePower),
@@ -43,6 +44,7 @@ var faults = []fault{
 	{"partition", partitionBothWays},
 	{"one_way_partition", partitionOneWay},
 	linkCuts,
+	certificateHiding,
 }
 
 // newHostFault applies inject, which reports whether the fault was possible, to each target.
@@ -66,21 +68,22 @@ func (s *simulation) scheduleFaults() {
 		return
 	}
 	s.scheduleAt(0, s.assignSlowHardware)
-	drawGap := func() time.Duration { return s.random.drawDuration(0, 2*s.plan.meanFaultGap) }
+	drawGap := func() time.Duration { return s.getStream("fault_time").drawDuration(0, 2*s.plan.meanFaultGap) }
 	for startAt := drawGap(); startAt < s.plan.faultsEndAt; startAt += drawGap() {
-		s.scheduleAt(startAt, s.injectRandomFault)
+		r := newRandom(s.getStream("fault_choice").Uint64())
+		s.scheduleAt(startAt, func() { s.injectRandomFault(r) })
 	}
 }
 
-func (s *simulation) injectRandomFault() {
-	selected, hostCount := drawElement(s.random, s.plan.faults...), len(s.hosts)
-	targetCount := drawElement(s.random, 1, 1, 1, (hostCount-1)/3, (hostCount-1)/3, 1+s.random.IntN(hostCount), hostCount)
-	maxDuration := drawElement(s.random, 300*time.Millisecond, 2*time.Second, 5*time.Second, 15*time.Second)
-	if s.random.drawBool(3) {
+func (s *simulation) injectRandomFault(r random) {
+	selected, hostCount := drawElement(r, s.plan.faults...), len(s.hosts)
+	targetCount := drawElement(r, 1, 1, 1, (hostCount-1)/3, (hostCount-1)/3, 1+r.IntN(hostCount), hostCount)
+	maxDuration := drawElement(r, 300*time.Millisecond, 2*time.Second, 5*time.Second, 15*time.Second)
+	if r.drawBool(3) {
 		maxDuration = s.plan.faultsEndAt
 	}
-	targets := drawElement(s.random, s.shuffleHosts, s.shuffleHosts, s.listNextProposers)()[:targetCount]
-	duration := min(s.random.drawDuration(0, maxDuration), s.plan.faultsEndAt-s.now)
+	targets := drawElement(r, s.shuffleHosts(r), s.shuffleHosts(r), s.listNextProposers())[:targetCount]
+	duration := min(r.drawDuration(0, maxDuration), s.plan.faultsEndAt-s.now)
 	s.writeTrace("FAULT %s on %v for %s", selected.name, targets, duration)
 	selected.inject(s, targets, duration)
 }
@@ -101,7 +104,7 @@ func exchangeQuorum(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/quorum_exchange")
 	dropVotes(s, nil, duration)
 	s.voteLossPercents[protocol.VotePrevote], s.voteLossPercents[protocol.VoteTimeout] = 100, 0
-	shuffled, groupSize := s.shuffleHosts(), (s.plan.validatorCount-1)/3
+	shuffled, groupSize := s.shuffleHosts(s.getStream("quorum_exchange")), (s.plan.validatorCount-1)/3
 	for index, first := range shuffled[:groupSize] {
 		s.cutPower(first, duration)
 		s.scheduleAfter(duration, func() { s.cutPower(shuffled[groupSize+index], 2*maxBlockGap) })
@@ -125,23 +128,24 @@ func slowWorkers(s *simulation, target *host, duration time.Duration) bool {
 }
 
 func stepClock(s *simulation, target *host, duration time.Duration) bool {
+	r := s.getStream("clock_step", target.index)
 	if !s.canBecomeFaulty(target) {
 		return false
 	}
-	maxStep := drawElement(s.random, 3*time.Second, 15*time.Second, 4*time.Hour)
-	target.clockStep = s.random.drawDuration(-maxStep, maxStep)
+	maxStep := drawElement(r, 3*time.Second, 15*time.Second, 4*time.Hour)
+	target.clockStep = r.drawDuration(-maxStep, maxStep)
 	s.writeTrace("%s has a clock step of %s", target, target.clockStep)
 	s.scheduleAfter(duration, func() { target.clockStep = 0 })
 	return true
 }
 
 func killProcess(s *simulation, target *host, duration time.Duration) bool {
-	s.killHost(target, s.random.drawDuration(duration/2, duration))
+	s.killHost(target, s.getStream("kill", target.index).drawDuration(duration/2, duration))
 	return true
 }
 
 func losePower(s *simulation, target *host, duration time.Duration) bool {
-	s.cutPower(target, s.random.drawDuration(duration/2, duration))
+	s.cutPower(target, s.getStream("power_loss", target.index).drawDuration(duration/2, duration))
 	return true
 }
 
@@ -149,30 +153,31 @@ func losePowerAtWrite(s *simulation, target *host, duration time.Duration) bool 
 	if target.process == nil || target.process.crash != nil {
 		return false
 	}
-	target.process.crashAtDiskOperation(1+s.random.IntN(20), duration)
+	target.process.crashAtDiskOperation(1+s.getStream("power_loss_at_write", target.index).IntN(20), duration)
 	return true
 }
 
 // losePowerAtSend interrupts a broadcast, so that only some peers receive it.
 func losePowerAtSend(s *simulation, target *host, duration time.Duration) bool {
+	r := s.getStream("power_loss_at_send", target.index)
 	if target.process == nil || target.process.crash != nil {
 		return false
 	}
 	target.process.crash = &pendingCrash{
-		downtime: duration, sendCount: 1 + s.random.IntN(2*len(s.hosts)),
-		kind: drawElement(s.random, wire.KindVote, wire.KindVote, wire.KindProposal, wire.KindShard),
+		downtime: duration, sendCount: 1 + r.IntN(2*len(s.hosts)),
+		kind: drawElement(r, wire.KindVote, wire.KindVote, wire.KindProposal, wire.KindShard),
 	}
 	return true
 }
 
 func losePowerInRecovery(s *simulation, target *host, duration time.Duration) bool {
 	target.crashesInRecovery = true
-	return drawElement(s.random, killProcess, losePowerAtWrite)(s, target, duration)
+	return drawElement(s.getStream("power_loss_in_recovery", target.index), killProcess, losePowerAtWrite)(s, target, duration)
 }
 
 func fillDisk(s *simulation, target *host, duration time.Duration) bool {
 	target.diskFullUntil = s.now + duration
-	target.disk.SetCapacity(target.disk.UsedSize() + s.random.Int64N(2000))
+	target.disk.SetCapacity(target.disk.UsedSize() + s.getStream("full_disk", target.index).Int64N(2000))
 	return true
 }
 
@@ -188,10 +193,12 @@ func wipeDisk(s *simulation, target *host, duration time.Duration) bool {
 // downgradeRelease may come before or after the activation of the dropped version.
 func downgradeRelease(s *simulation, target *host, duration time.Duration) bool {
 	upgraded := target.build
-	if upgraded.release != s.plan.targetVersion {
+	if upgraded.newestVersion != s.plan.targetVersion {
 		return false
 	}
-	s.installBuild(target, build{release: upgraded.release - 1, isDefective: upgraded.isDefective})
+	downgraded := newBuild(upgraded.newestVersion - 1)
+	downgraded.isDefective = upgraded.isDefective
+	s.installBuild(target, downgraded)
 	s.scheduleAfter(duration, func() {
 		if s.isFaultPhase() {
 			s.installBuild(target, upgraded)

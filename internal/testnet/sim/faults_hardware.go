@@ -9,8 +9,9 @@ const (
 )
 
 func slowDisk(s *simulation, target *host, duration time.Duration) bool {
-	maxDelay := drawElement(s.random, maxOnlineSyncDelay, 600*time.Millisecond)
-	return s.delaySyncs(target, s.random.drawDuration(0, maxDelay), duration)
+	r := s.getStream("slow_disk", target.index)
+	maxDelay := drawElement(r, maxOnlineSyncDelay, 600*time.Millisecond)
+	return s.delaySyncs(target, r.drawDuration(0, maxDelay), duration)
 }
 
 func (s *simulation) delaySyncs(target *host, delay, duration time.Duration) (isInjected bool) {
@@ -28,7 +29,7 @@ func (s *simulation) delaySyncs(target *host, delay, duration time.Duration) (is
 
 // slowCPU uses very low speeds, because a small network has few messages to process.
 func slowCPU(s *simulation, target *host, duration time.Duration) bool {
-	return s.limitSpeed(target, 1+s.random.IntN(10), duration)
+	return s.limitSpeed(target, 1+s.getStream("slow_cpu", target.index).IntN(10), duration)
 }
 
 // limitSpeed leaves target on the cost model afterwards, so that its queued jobs finish in order.
@@ -51,11 +52,11 @@ func (s *simulation) assignSlowHardware() {
 		if target.isByzantine {
 			continue
 		}
-		duration := s.plan.faultsEndAt - s.now
-		if s.random.drawBool(s.plan.slowDiskPercent) && s.delaySyncs(target, s.random.drawDuration(maxOnlineSyncDelay*2/3, maxOnlineSyncDelay), duration) {
+		r, duration := s.getStream("slow_hardware", target.index), s.plan.faultsEndAt-s.now
+		if r.drawBool(s.plan.slowDiskPercent) && s.delaySyncs(target, r.drawDuration(maxOnlineSyncDelay*2/3, maxOnlineSyncDelay), duration) {
 			s.incrementCounter("fault/lasting_slow_disk")
 		}
-		if s.random.drawBool(s.plan.slowCPUPercent) && s.limitSpeed(target, minOnlineSpeedPercent+s.random.IntN(10), duration) {
+		if r.drawBool(s.plan.slowCPUPercent) && s.limitSpeed(target, minOnlineSpeedPercent+r.IntN(10), duration) {
 			s.incrementCounter("fault/lasting_slow_cpu")
 		}
 	}

@@ -34,7 +34,7 @@ func growInboundDelay(s *simulation, target *host, duration time.Duration) bool 
 // delayMessages slows the whole network, which raises the timeouts that later faults meet.
 func delayMessages(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/high_latency")
-	s.addLatency(s.random.drawDuration(0, maxMessageDelay), duration)
+	s.addLatency(s.getStream("high_latency").drawDuration(0, maxMessageDelay), duration)
 }
 
 func (s *simulation) addLatency(latency, duration time.Duration) {
@@ -46,13 +46,14 @@ func (s *simulation) addLatency(latency, duration time.Duration) {
 }
 
 func dropVotes(s *simulation, _ []*host, duration time.Duration) {
+	r := s.getStream("vote_loss")
 	s.incrementCounter("fault/vote_loss")
 	s.voteLossUntil = s.now + duration
 	s.voteLossPercents = [...]uint64{
-		protocol.VoteProposal:  drawElement[uint64](s.random, 0, 20),
-		protocol.VotePrevote:   drawElement[uint64](s.random, 25, 50, 75),
-		protocol.VotePrecommit: drawElement[uint64](s.random, 75, 90),
-		protocol.VoteTimeout:   drawElement[uint64](s.random, 0, 0, 20),
+		protocol.VoteProposal:  drawElement[uint64](r, 0, 20),
+		protocol.VotePrevote:   drawElement[uint64](r, 25, 50, 75),
+		protocol.VotePrecommit: drawElement[uint64](r, 75, 90),
+		protocol.VoteTimeout:   drawElement[uint64](r, 0, 0, 20),
 	}
 	for _, target := range s.hosts {
 		target.markImpaired(s.voteLossUntil)
@@ -69,7 +70,7 @@ func partitionBothWays(s *simulation, targets []*host, duration time.Duration) {
 func partitionOneWay(s *simulation, targets []*host, duration time.Duration) {
 	s.incrementCounter("fault/one_way_partition")
 	isSource, isDestination := s.splitHosts(targets, duration)
-	if s.random.drawBool(50) {
+	if s.getStream("partition").drawBool(50) {
 		isSource, isDestination = isDestination, isSource
 	}
 	s.blockTraffic(isSource, isDestination, duration)
@@ -78,21 +79,22 @@ func partitionOneWay(s *simulation, targets []*host, duration time.Duration) {
 // splitHosts puts targets, up to half of the hosts, inside. In some partitions a
 // part of the other hosts is on neither side, and so reaches both.
 func (s *simulation) splitHosts(targets []*host, duration time.Duration) (isInside, isOutside []bool) {
+	r := s.getStream("partition")
 	isInside, isOutside = make([]bool, len(s.hosts)), make([]bool, len(s.hosts))
 	for _, target := range targets[:min(len(targets), len(s.hosts)/2)] {
 		isInside[target.index] = true
 		target.markImpaired(s.now + duration)
 	}
-	outsidePercent := drawElement(s.random, 100, 100, 50)
+	outsidePercent := drawElement(r, 100, 100, 50)
 	for index := range isOutside {
-		isOutside[index] = !isInside[index] && s.random.drawBool(outsidePercent)
+		isOutside[index] = !isInside[index] && r.drawBool(outsidePercent)
 	}
 	return isInside, isOutside
 }
 
 func (s *simulation) blockTraffic(isSource, isDestination []bool, duration time.Duration) {
 	s.partitions = append(s.partitions, &partition{
-		isSource: isSource, isDestination: isDestination, endsAt: s.now + duration, retransmits: s.random.drawBool(50),
+		isSource: isSource, isDestination: isDestination, endsAt: s.now + duration, retransmits: s.getStream("retransmission").drawBool(50),
 	})
 }
 

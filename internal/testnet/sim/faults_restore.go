@@ -23,12 +23,13 @@ const (
 // restoreDisks puts backups back after duration. Each is taken now, or was taken by an earlier call.
 func restoreDisks(s *simulation, targets []*host, duration time.Duration) {
 	for _, target := range targets {
-		if target.backup == nil || s.random.drawBool(70) {
+		r := s.getStream("restored_disk", target.index)
+		if target.backup == nil || r.drawBool(70) {
 			s.takeBackup(target)
 		}
 		s.scheduleAfter(duration, func() {
 			if s.isFaultPhase() && s.canBecomeFaulty(target) {
-				s.restoreBackup(target, drawElement(s.random, fileCopy, dataImage, wholeImage))
+				s.restoreBackup(target, drawElement(r, fileCopy, dataImage, wholeImage))
 			}
 		})
 	}

@@ -20,14 +20,15 @@ func isAcrossBridge(first, second, count int) bool { return first < count/2 && s
 // cutRandomLinks removes links between validators. It impairs no host, so the
 // liveness check applies for as long as paths through other validators remain.
 func cutRandomLinks(s *simulation, _ []*host, duration time.Duration) {
-	cutPercent := drawElement(s.random, 10, 30, 50)
-	isDrawn := func(int, int, int) bool { return s.random.drawBool(cutPercent) }
-	validators := slices.DeleteFunc(s.shuffleHosts(), func(other *host) bool {
+	r := s.getStream("cut_links")
+	cutPercent := drawElement(r, 10, 30, 50)
+	isDrawn := func(int, int, int) bool { return r.drawBool(cutPercent) }
+	validators := slices.DeleteFunc(s.shuffleHosts(r), func(other *host) bool {
 		return s.plan.powers[other.keyIndex] == 0 || s.plan.changedPowers[other.keyIndex] == 0
 	})
 	// Half of the cuts outlast the sessions.
-	duration = min(duration+drawElement(s.random, 0, 2*silenceTimeout), s.plan.faultsEndAt-s.now)
-	s.cutLinks(validators, drawElement[topology](s.random, isDrawn, isDrawn, isOutsideRing, isOutsideLine, isAcrossBridge), s.random.drawBool(30), duration)
+	duration = min(duration+drawElement(r, 0, 2*silenceTimeout), s.plan.faultsEndAt-s.now)
+	s.cutLinks(validators, drawElement[topology](r, isDrawn, isDrawn, isOutsideRing, isOutsideLine, isAcrossBridge), r.drawBool(30), duration)
 }
 
 // cutLinks silently blocks the links between members that isMissing selects. With
@@ -47,7 +48,7 @@ func (s *simulation) cutLinks(members []*host, isMissing topology, isOneWay bool
 				continue
 			}
 			source, destination := members[first], members[second]
-			if s.random.drawBool(50) {
+			if s.getStream("cut_direction").drawBool(50) {
 				source, destination = destination, source
 			}
 			s.writeTrace("the link from %s to %s is cut, one way: %t", source, destination, isOneWay)

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 // FleetFault is what happens to a third of the validators, the next proposers among them.
@@ -29,10 +32,19 @@ const (
 	FleetRegions FleetFault = "regions"
 	// FleetSplit separates two halves. Only a quarter of the links between them return, so a quorum needs relays.
 	FleetSplit FleetFault = "split"
+	// FleetNarrow stops no validator, and limits every uplink and downlink to FleetOptions.BitRate.
+	FleetNarrow FleetFault = "narrow"
+	// FleetOverload stops no validator, and multiplies the CPU time of each transaction by FleetOptions.CostFactor.
+	FleetOverload FleetFault = "overload"
+	// FleetFailedRounds stops no validator, and loses the prevotes of round 0 at every other height.
+	FleetFailedRounds FleetFault = "failed-rounds"
 )
 
 // FleetFaults lists every FleetFault.
-var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetStraggler, FleetRegions, FleetSplit}
+var FleetFaults = []FleetFault{
+	FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetStraggler, FleetRegions, FleetSplit,
+	FleetNarrow, FleetOverload, FleetFailedRounds,
+}
 
 const (
 	fleetLoadStartAt = 2 * time.Second
@@ -60,6 +72,11 @@ type FleetOptions struct {
 	Releases []int
 	// TaskDiscountPercent lowers the CPU time per transaction.
 	TaskDiscountPercent int
+	// BitRate, in bits per second, belongs to FleetNarrow, and CostFactor to FleetOverload.
+	BitRate    int64
+	CostFactor int
+	// NeedsHints gives every machine a processor for which transactions travel with signature hints.
+	NeedsHints bool
 }
 
 // FleetResult holds the measurements of RunFleet. A missing receipt counts with the time until the end of the run.
@@ -73,6 +90,10 @@ type FleetResult struct {
 	FaultRoundCount, ReturnRoundCount, RefusedCount int
 	// Cores is the median CPU use, and MessageRate the mean of the messages sent per second, from the fault on.
 	Cores, MessageRate float64
+	// Goodput is the transactions per second that committed during the fault.
+	Goodput float64
+	// These are the mean validator's bytes sent and transfers executed during the fault, for each committed transfer.
+	BytesPerTransfer, ExecutionsPerTransfer float64
 	// Timeline has a line for each outline and commit, and for each second's messages.
 	Timeline []string
 }
@@ -103,10 +124,10 @@ func RunFleet(options FleetOptions) FleetResult {
 	f := &fleet{
 		FleetOptions: options, layout: newRandom(^options.Seed), faultAt: never / 2,
 		isFailed: make([]bool, len(powers)), messageCounts: map[string]int{},
-		simulation: newSimulation(options.Options, newRandom(options.Seed), plan{
+		simulation: newSimulation(options.Options, plan{
 			validatorCount: len(powers), powers: powers, changedPowers: powers, blockInterval: options.BlockInterval, activationDelay: 5,
 			genesisVersion: slices.Min(options.Releases), targetVersion: slices.Min(options.Releases), minRelease: release.Number,
-			faultsEndAt: never, isScripted: true, taskDiscountPercent: options.TaskDiscountPercent,
+			faultsEndAt: never, isScripted: true, taskDiscountPercent: options.TaskDiscountPercent, needsHints: options.NeedsHints,
 		}),
 	}
 	for index, target := range f.hosts {
@@ -114,9 +135,10 @@ func RunFleet(options FleetOptions) FleetResult {
 		if index%37 == 0 {
 			target.speedPercent = 50
 		}
-		target.build.release = options.Releases[index*len(options.Releases)/len(f.hosts)]
+		target.build = newBuild(options.Releases[index*len(options.Releases)/len(f.hosts)])
 	}
 	f.observeSend, f.observeBlock = f.recordSend, f.recordBlock
+	f.executionCount, f.countingRegistries = new(atomic.Int64), map[build]*rules.Registry{}
 	f.startClients()
 	for f.result.Violation == nil && f.now < f.faultAt+f.LoadDuration+fleetDrainDuration && (f.now < f.faultAt+f.LoadDuration || f.clients.pendingCount > 0) {
 		f.startStoppedHosts()
@@ -173,7 +195,8 @@ func (f *fleet) flushMessageCounts() {
 			means[name] = count / len(f.hosts)
 		}
 	}
-	f.addTimelineEntry("   sent by the mean validator: %v", means)
+	busiest := slices.MaxFunc(f.hosts, func(a, b *host) int { return cmp.Compare(a.uplink.getBacklog(), b.uplink.getBacklog()) })
+	f.addTimelineEntry("   sent by the mean validator: %v; longest uplink backlog: %s", means, busiest.uplink.getBacklog().Round(time.Millisecond))
 	clear(f.messageCounts)
 }
 
@@ -184,8 +207,23 @@ func (f *fleet) injectFault(height uint64, proposer *host) {
 	for _, target := range f.hosts {
 		target.cpuTime = 0
 	}
+	f.measureEfficiency()
 	switch f.Fault {
 	case FleetNoFault:
+		return
+	case FleetNarrow:
+		for _, target := range f.hosts {
+			f.limitBitRates(target, f.BitRate, f.BitRate, f.OutageDuration)
+		}
+		return
+	case FleetOverload:
+		for _, target := range f.hosts {
+			target.taskPenalty = f.CostFactor - 1
+			f.scheduleAfter(f.OutageDuration, func() { target.taskPenalty = 0 })
+		}
+		return
+	case FleetFailedRounds:
+		f.dropsMessage = f.dropsFirstPrevotes
 		return
 	case FleetRegions:
 		f.cutLinks(f.hosts, func(first, second, _ int) bool {
@@ -209,6 +247,26 @@ func (f *fleet) injectFault(height uint64, proposer *host) {
 		proposer = f.hostsByKey[validators.At(index).PublicKey][0]
 	}
 	f.failHosts()
+}
+
+// dropsFirstPrevotes also drops the repaired copies of votes.
+func (f *fleet) dropsFirstPrevotes(_, _ *host, message wire.Message) bool {
+	message = unwrapPacket(message)
+	vote, _ := extractVote(message)
+	isSelected := message.Kind() == wire.KindVotes || vote.Type == protocol.VotePrevote && vote.Round == 0 && vote.Height%2 == 0
+	return isSelected && f.now < f.faultAt+f.OutageDuration
+}
+
+// measureEfficiency covers the time from now until the end of the fault or of the load.
+func (f *fleet) measureEfficiency() {
+	startBytes, startExecutionCount, startCount := f.sentBytes, f.executionCount.Load(), len(f.ledger.isExecuted)
+	duration := min(f.OutageDuration, f.LoadDuration)
+	f.scheduleAfter(duration, func() {
+		committedCount, hostCount := float64(len(f.ledger.isExecuted)-startCount), float64(len(f.hosts))
+		f.measured.Goodput = committedCount * TransactionWeight / duration.Seconds()
+		f.measured.BytesPerTransfer = float64(f.sentBytes-startBytes) / hostCount / committedCount / TransactionWeight
+		f.measured.ExecutionsPerTransfer = float64(f.executionCount.Load()-startExecutionCount) / hostCount / committedCount
+	})
 }
 
 func (f *fleet) failHosts() {

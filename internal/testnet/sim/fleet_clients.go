@@ -21,6 +21,8 @@ type request struct {
 	payment                            *protocol.Transaction
 	scheduledAt, admittedAt, receiptAt time.Duration
 	holder                             *process
+	// client selects the node of each attempt.
+	client random
 	// height is that of the payment's block, or zero.
 	height    uint64
 	isRefused bool
@@ -43,7 +45,7 @@ func (f *fleet) scheduleRequest() {
 	if f.now >= f.faultAt+f.LoadDuration {
 		return
 	}
-	c, added := &f.clients, &request{payment: f.createPayment(1, longValidity), scheduledAt: f.now}
+	c, added := &f.clients, &request{payment: f.createPayment(1, longValidity), scheduledAt: f.now, client: f.newClient()}
 	c.requests, c.byID[added.payment.ID()], c.pendingCount = append(c.requests, added), added, c.pendingCount+1
 	f.submitRequest(added)
 	f.scheduleAfter(f.getRequestInterval(), f.scheduleRequest)
@@ -54,7 +56,7 @@ func (f *fleet) getRequestInterval() time.Duration {
 }
 
 func (f *fleet) submitRequest(pending *request) {
-	entry := drawElement(f.random, f.hosts...)
+	entry := drawElement(pending.client, f.hosts...)
 	switch p := entry.process; {
 	case p == nil || (f.isFailed[entry.index] && f.clients.hasFailedOver):
 		f.submitRequest(pending)

@@ -10,7 +10,7 @@ import (
 )
 
 // runSmallFleet keeps the fault of seed for 10 s, and the load for 5 s more.
-func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, releases []int) FleetResult {
+func runSmallFleet(t *seededTest, fault FleetFault, seed uint64, releases []int) FleetResult {
 	t.Helper()
 	result := RunFleet(FleetOptions{
 		Options: Options{Seed: seed, ValidatorCount: 13}, Fault: fault, Rate: 50, Releases: releases,
@@ -22,36 +22,33 @@ func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, releases []int) 
 }
 
 // runAtEachStep interrupts each step of a round in a subtest.
-func runAtEachStep(t *testing.T, fault FleetFault, releases []int, checkResult func(*testing.T, FleetResult)) {
+func runAtEachStep(t *testing.T, fault FleetFault, releases []int, checkResult func(*seededTest, FleetResult)) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
-	}
-	for seed, offset := range faultOffsets {
-		t.Run(offset.String(), func(t *testing.T) {
-			t.Parallel()
-			checkResult(t, runSmallFleet(t, fault, uint64(seed), releases))
+	t.Parallel()
+	for index, offset := range faultOffsets {
+		runCaseOnSeeds(t, offset.String(), func(t *seededTest) {
+			checkResult(t, runSmallFleet(t, fault, t.seed*uint64(len(faultOffsets))+uint64(index), releases))
 		})
 	}
 }
 
 func TestPausedThirdCostsOneShortRound(t *testing.T) {
-	runAtEachStep(t, FleetPause, nil, func(t *testing.T, result FleetResult) {
+	runAtEachStep(t, FleetPause, nil, func(t *seededTest, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
 		require.Zero(t, result.ReturnRoundCount)
 		require.Less(t, result.MaxBlockGap, 2200*time.Millisecond)
 	})
 }
 
-func TestPausedThirdCostsOneRoundBesideThePreviousRelease(t *testing.T) {
-	runAtEachStep(t, FleetPause, []int{release.Number - 1, release.Number}, func(t *testing.T, result FleetResult) {
+func TestPausedThirdCostsOneRoundBesideEarlierReleases(t *testing.T) {
+	runAtEachStep(t, FleetPause, []int{OldestRelease, release.Number - 1, release.Number}, func(t *seededTest, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
 		require.Less(t, result.MaxBlockGap, 4*time.Second)
 	})
 }
 
 func TestSlowMembersOfAnExactQuorumFailNoRound(t *testing.T) {
-	runAtEachStep(t, FleetSlow, nil, func(t *testing.T, result FleetResult) {
+	runAtEachStep(t, FleetSlow, nil, func(t *seededTest, result FleetResult) {
 		require.Zero(t, result.FaultRoundCount+result.ReturnRoundCount)
 		require.Greater(t, result.MaxBlockGap, 4*300*time.Millisecond, "each block needs four syncs of the slow disk")
 		require.Less(t, result.MaxBlockGap, 4*time.Second)

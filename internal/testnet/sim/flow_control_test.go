@@ -16,10 +16,11 @@ import (
 
 // Version 3 suspends no proposer, so only the limits protect these networks.
 func TestFaultyProposersDoNotShrinkTheBlocksOfOthers(t *testing.T) {
+	t.Parallel()
 	// Only a round that fails after its proposal reaches the capacity estimator.
 	withheldBlock := behavior{name: "withhold_block", replace: withholdData}
 	for _, faulty := range []behavior{abandonedOutline, withheldBlock} {
-		t.Run(faulty.name, func(t *testing.T) {
+		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			load := offerLoad(newLoadedScenario(t, 7, 3, 30*time.Second, faulty), 2000)
 			load.requireSettlement(t, 2*maxBlockGap)
 		})
@@ -49,9 +50,10 @@ func newFlood(name string, validity time.Duration) behavior {
 }
 
 func TestFloodOfOneForwarderDelaysNoOther(t *testing.T) {
-	for _, faulty := range []behavior{newFlood("expired", -time.Minute), newFlood("not_yet_valid", time.Hour)} {
-		t.Run(faulty.name, func(t *testing.T) {
-			load := offerLoad(newLoadedScenario(t, 7, 3, 7*time.Second, faulty), 3000)
+	t.Parallel()
+	for name, validity := range map[string]time.Duration{"expired": -time.Minute, "not_yet_valid": time.Hour} {
+		runCaseOnSeeds(t, name, func(t *seededTest) {
+			load := offerLoad(newLoadedScenario(t, 7, 3, 7*time.Second, newFlood(name, validity)), 3000)
 			load.entryHosts = load.entryHosts[:1]
 			load.requireSettlement(t, 1700*time.Millisecond)
 		})
@@ -59,8 +61,9 @@ func TestFloodOfOneForwarderDelaysNoOther(t *testing.T) {
 }
 
 func TestFloodOfMoreThanABlockDisplacesNoPayment(t *testing.T) {
+	t.Parallel()
 	for _, ratePerSecond := range []int{2000, 3000} {
-		t.Run(strconv.Itoa(ratePerSecond), func(t *testing.T) {
+		runCaseOnSeeds(t, strconv.Itoa(ratePerSecond), func(t *seededTest) {
 			s := newLoadedScenario(t, 7, 3, 7*time.Second, newFlood("not_yet_valid", time.Hour))
 			// Slow execution keeps the capacity below the flood.
 			s.plan.workTimePerTransaction = 25 * time.Microsecond
@@ -71,20 +74,21 @@ func TestFloodOfMoreThanABlockDisplacesNoPayment(t *testing.T) {
 	}
 }
 
-func (l *offeredLoad) requireSettlement(t *testing.T, maxP99 time.Duration) {
+func (l *offeredLoad) requireSettlement(t *seededTest, maxP99 time.Duration) {
 	t.Helper()
 	l.runUntilSettled(t)
 	t.Logf("p99 %s, %d refused", l.computeP99(0), l.refusedCount)
 	require.Zero(t, l.refusedCount)
-	require.Less(t, l.computeP99(0), maxP99)
+	require.Less(t, l.computeP99(0), maxP99, "p99 exceeds the limit")
 }
 
 // Each of the transactions has 76 kB, is validly signed and passes the admission policy.
 func TestLargeTransactionsDelayNoPayment(t *testing.T) {
+	t.Parallel()
 	action := protocol.SetParameters{Parameters: protocol.Parameters{NetworkName: strings.Repeat("a", 255)}}
 	proposal := protocol.Propose{Actions: slices.Repeat([]protocol.Action{action}, 256)}
 	for name, isFollowerBatch := range map[string]bool{"as_follower": true, "to_proposers": false} {
-		t.Run(name, func(t *testing.T) {
+		runCaseOnSeeds(t, name, func(t *seededTest) {
 			flood := behavior{name: name, react: func(p *process, _ *host, message wire.Message) bool {
 				if outline, _ := message.(wire.Outline); outline.Height == 8 {
 					for range 8 {
@@ -108,55 +112,73 @@ func TestLargeTransactionsDelayNoPayment(t *testing.T) {
 }
 
 func TestSlowQuorumKeepsItsThroughput(t *testing.T) {
-	const duration = 30 * time.Second
-	s := newLoadedScenario(t, 4, 4, duration)
-	s.scheduleAt(loadStartAt, func() {
-		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
-		s.addLatency(400*time.Millisecond, duration)
+	runOnSeeds(t, func(t *seededTest) {
+		const duration = 30 * time.Second
+		s := newLoadedScenario(t, 4, 4, duration)
+		s.scheduleAt(loadStartAt, func() {
+			s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+			s.addLatency(400*time.Millisecond, duration)
+		})
+		load := offerLoad(s, 3000)
+		load.requireSettlement(t, 6*time.Second)
 	})
-	load := offerLoad(s, 3000)
-	load.requireSettlement(t, 6*time.Second)
 }
 
 func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
-	s := newLoadedScenario(t, 4, 3, 30*time.Second, totalCensorship, wrongCopies)
-	load := offerLoad(s, 100)
-	correctProposerHeights := map[protocol.TransactionID]uint64{}
-	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
-		if batch, _ := message.(wire.Forward); !source.isByzantine && !destination.isByzantine && !batch.IsLast && s.now < s.plan.faultsEndAt-maxBlockGap {
-			for _, transaction := range batch.Transactions {
-				require.Zero(t, correctProposerHeights[transaction.ID()], "a correct proposer left out a transaction")
-				correctProposerHeights[transaction.ID()] = batch.Height
+	runOnSeeds(t, func(t *seededTest) {
+		s := newLoadedScenario(t, 4, 3, 30*time.Second, totalCensorship, wrongCopies)
+		load := offerLoad(s, 100)
+		// A node also sends early copies to the next proposer, so a second forward is no proof of an omission.
+		forwardedIDs := map[hostHeight][]protocol.TransactionID{}
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			if batch, _ := message.(wire.Forward); !source.isByzantine && !destination.isByzantine && !batch.IsLast && s.now > loadStartAt && s.now < s.plan.faultsEndAt-maxBlockGap {
+				for _, transaction := range batch.Transactions {
+					key := hostHeight{destination, batch.Height}
+					forwardedIDs[key] = append(forwardedIDs[key], transaction.ID())
+				}
+			}
+			return false
+		}
+		checkedCount := 0
+		s.observeBlock = func(uint32) {
+			for _, destination := range s.hosts {
+				for _, id := range forwardedIDs[hostHeight{destination, s.ledger.header.Height}] {
+					checkedCount++
+					isExpired := id.ExpiryMs() <= s.ledger.header.TimeMs
+					require.True(t, s.ledger.isExecuted[id] || isExpired, "a correct proposer left out a transaction of height %d", s.ledger.header.Height)
+				}
 			}
 		}
-		return false
-	}
-	load.runUntilSettled(t)
-	require.Positive(t, s.result.Counters["byzantine/"+wrongCopies.name])
+		load.runUntilSettled(t)
+		require.Greater(t, checkedCount, len(load.settled)/2)
+		require.Positive(t, s.result.Counters["byzantine/"+wrongCopies.name])
+	})
 }
 
 func TestBacklogOfAnOutageSettlesWithoutRefusals(t *testing.T) {
-	const outageHeight, outage = 9, 20 * time.Second
-	s := newLoadedScenario(t, 13, 4, 36*time.Second)
-	// Four validators stay down, and a fifth one's pause removes the quorum in the middle of a round.
-	s.scheduleAt(loadStartAt-time.Second, func() {
-		for _, target := range s.hosts[9:] {
-			s.killHost(target, s.plan.faultsEndAt-s.now)
+	runOnSeeds(t, func(t *seededTest) {
+		const outageHeight, outage = 9, 20 * time.Second
+		s := newLoadedScenario(t, 13, 4, 36*time.Second)
+		// Four validators stay down, and a fifth one's pause removes the quorum in the middle of a round.
+		s.scheduleAt(loadStartAt-time.Second, func() {
+			for _, target := range s.hosts[9:] {
+				s.killHost(target, s.plan.faultsEndAt-s.now)
+			}
+		})
+		var outageEndAt time.Duration
+		s.dropsMessage = func(_, _ *host, message wire.Message) bool {
+			if outline, _ := message.(wire.Outline); outline.Height == outageHeight && outageEndAt == 0 {
+				outageEndAt = s.now + outage
+				require.True(t, pauseProcess(s, s.hosts[8], outage))
+			}
+			return false
 		}
+		load := offerLoad(s, 3000)
+		load.entryHosts = slices.DeleteFunc(load.entryHosts, func(entry *host) bool { return entry.index > 8 })
+		load.runUntilSettled(t)
+		recoveryDuration := load.findLastExcess(2*time.Second) - outageEndAt
+		t.Logf("latency is below 2 s after %s, %d refused", recoveryDuration, load.refusedCount)
+		require.Zero(t, load.refusedCount)
+		require.Less(t, recoveryDuration, 8*time.Second)
 	})
-	var outageEndAt time.Duration
-	s.dropsMessage = func(_, _ *host, message wire.Message) bool {
-		if outline, _ := message.(wire.Outline); outline.Height == outageHeight && outageEndAt == 0 {
-			outageEndAt = s.now + outage
-			require.True(t, pauseProcess(s, s.hosts[8], outage))
-		}
-		return false
-	}
-	load := offerLoad(s, 3000)
-	load.entryHosts = slices.DeleteFunc(load.entryHosts, func(entry *host) bool { return entry.index > 8 })
-	load.runUntilSettled(t)
-	recoveryDuration := load.findLastExcess(2*time.Second) - outageEndAt
-	t.Logf("latency is below 2 s after %s, %d refused", recoveryDuration, load.refusedCount)
-	require.Zero(t, load.refusedCount)
-	require.Less(t, recoveryDuration, 8*time.Second)
 }

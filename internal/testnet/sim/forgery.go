@@ -22,16 +22,16 @@ func forgeProposals(p *process, message wire.Message, recipients []protocol.Publ
 		return false
 	}
 	groups := [2][]protocol.PublicKey{recipients}
-	if s.random.drawBool(30) {
-		groups = s.splitRecipients(recipients)
+	if p.getAttackStream().drawBool(30) {
+		groups = p.splitRecipients(recipients)
 	}
 	for _, group := range groups {
 		if len(group) == 0 {
 			continue
 		}
-		block := s.forgeBlock(uint16(proposerIndex))
+		block := p.forgeBlock(uint16(proposerIndex))
 		p.sendForgedProposal(block, original.Vote.Ballot, group)
-		if s.random.drawBool(30) {
+		if p.getAttackStream().drawBool(30) {
 			p.sendFalseDispute(block.Header)
 		}
 	}
@@ -44,9 +44,9 @@ func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ball
 	segments := []protocol.Hash{p.sendForgedSegment(block, ballot.Round, recipients)}
 	s, header := p.simulation, block.Header
 	var delay time.Duration
-	if s.random.drawBool(50) {
+	if p.getAttackStream().drawBool(50) {
 		// The delay lets the recipients execute the outline, which is a second way to become a candidate.
-		delay = s.random.drawDuration(0, 100*time.Millisecond)
+		delay = p.getAttackStream().drawDuration(0, 100*time.Millisecond)
 		s.sendMessage(p, wire.Outline{
 			Height: header.Height, Round: ballot.Round, TimeMs: header.TimeMs, NextVersion: header.NextVersion,
 			TransactionCount: header.TransactionCount, Segments: segments,
@@ -59,24 +59,25 @@ func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ball
 // forgeBlock returns a child of the last committed block with at most one flaw.
 // Its roots are right whenever the rules can execute it, so only the check for
 // that flaw can reject it.
-func (s *simulation) forgeBlock(proposerIndex uint16) *protocol.Block {
+func (p *process) forgeBlock(proposerIndex uint16) *protocol.Block {
+	s := p.simulation
 	input := rules.Input{
 		TimeMs: max(s.getTrueTimeMs(), s.ledger.header.TimeMs+1), ProposerIndex: proposerIndex,
-		NextVersion: s.ledger.system.Version, Transactions: protocol.Transactions{s.createPayment(1, longValidity)},
+		NextVersion: s.ledger.system.Version, Transactions: protocol.Transactions{s.drawPayment(p.getAttackStream(), 1, longValidity)},
 	}
 	valid, _, err := s.ledger.executeBlock(input)
 	requireNoError(err)
 	header := valid.Header
-	switch s.random.IntN(8) {
+	switch p.getAttackStream().IntN(8) {
 	case 0:
 		header.StateRoot[0]++
 		return &protocol.Block{Header: header, Transactions: input.Transactions}
 	case 1:
-		input.TimeMs += uint64(drawElement(s.random, 7*time.Second, time.Minute).Milliseconds())
+		input.TimeMs += uint64(drawElement(p.getAttackStream(), 7*time.Second, time.Minute).Milliseconds())
 	case 2:
 		input.NextVersion++
 	case 3, 4, 5:
-		input.Transactions = s.createInvalidPayload()
+		input.Transactions = p.createInvalidPayload()
 	}
 	if due, isDue := s.ledger.system.FindDueUpgrade(header.Height); isDue {
 		input.NextVersion = due.Version
@@ -90,12 +91,13 @@ func (s *simulation) forgeBlock(proposerIndex uint16) *protocol.Block {
 }
 
 // createInvalidPayload returns transactions that no block may hold.
-func (s *simulation) createInvalidPayload() protocol.Transactions {
-	payment := s.createPayment(1, longValidity)
-	switch choice := s.random.IntN(5); {
+func (p *process) createInvalidPayload() protocol.Transactions {
+	s := p.simulation
+	payment := s.drawPayment(p.getAttackStream(), 1, longValidity)
+	switch choice := p.getAttackStream().IntN(5); {
 	case choice == 0 && s.ledger.system.Version < maxPaymentVersion:
 		s.incrementCounter("byzantine/inactive_transaction")
-		return protocol.Transactions{s.createPayment(s.ledger.system.Version+1, longValidity)}
+		return protocol.Transactions{s.drawPayment(p.getAttackStream(), s.ledger.system.Version+1, longValidity)}
 	case choice == 1 && s.ledger.lastTransaction != nil:
 		s.incrementCounter("byzantine/replayed_transaction")
 		return protocol.Transactions{s.ledger.lastTransaction}
@@ -104,7 +106,7 @@ func (s *simulation) createInvalidPayload() protocol.Transactions {
 		return protocol.Transactions{payment, payment}
 	case choice == 3:
 		s.incrementCounter("byzantine/expired_transaction")
-		return protocol.Transactions{s.createPayment(1, -time.Minute)}
+		return protocol.Transactions{s.drawPayment(p.getAttackStream(), 1, -time.Minute)}
 	}
 	s.incrementCounter("byzantine/wrongly_signed_transaction")
 	if pending := s.workload.pending; len(pending) > 0 && pending[len(pending)-1].holder != nil {
@@ -121,20 +123,20 @@ func (p *process) sendForgedSegment(block *protocol.Block, round uint32, recipie
 	s := p.simulation
 	format := broadcast.FormatPlain
 	if p.getCapabilities().Contains(wire.CapabilityPacking) {
-		format = drawElement(s.random, format, broadcast.FormatPackedWithHints, broadcast.FormatPacked)
+		format = drawElement(p.getAttackStream(), format, broadcast.FormatPackedWithHints, broadcast.FormatPacked)
 	}
 	id, shards, err := broadcast.EncodeSegment(s.ledger.system.Genesis, p.host.key, broadcast.SegmentHeader{
 		Height: block.Header.Height, Round: round, ProposerIndex: block.Header.ProposerIndex,
 		DataShardCount: 2, Relays: []uint16{0, 1, 2, 3, protocol.MaxValidators},
 	}, format.EncodePayload(sigverify.AttachHints(block.Transactions...)))
 	requireNoError(err)
-	if s.random.drawBool(25) {
+	if p.getAttackStream().drawBool(25) {
 		s.incrementCounter("byzantine/inconsistent_shards")
 		shards[0].Data[0]++
 		id = p.signShardsAgain(shards)
 	}
-	for _, group := range s.splitRecipients(recipients) {
-		for _, index := range s.random.Perm(len(shards)) {
+	for _, group := range p.splitRecipients(recipients) {
+		for _, index := range p.getAttackStream().Perm(len(shards)) {
 			s.sendMessage(p, wire.Shard{Shard: shards[index]}, group)
 		}
 	}
@@ -159,7 +161,7 @@ func (p *process) signShardsAgain(shards []*broadcast.Shard) protocol.Hash {
 // forgePrevoteCertificate attaches a certificate of a later round and an unknown block to a vote.
 func forgePrevoteCertificate(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	forged, isVote := message.(wire.Vote)
-	if !isVote || !p.simulation.drawByzantineTurn() {
+	if !isVote || !p.drawByzantineTurn() {
 		return false
 	}
 	ballot := forged.Vote.Ballot
@@ -175,14 +177,14 @@ func forgePrevoteCertificate(p *process, message wire.Message, recipients []prot
 func revealCertificateLate(p *process, source *host, message wire.Message) bool {
 	s := p.simulation
 	timeout, _ := extractVote(message)
-	if timeout.Type != protocol.VoteTimeout || s.random.IntN(len(s.hosts)*len(s.hosts)) >= 8 {
+	if timeout.Type != protocol.VoteTimeout || p.getAttackStream().IntN(len(s.hosts)*len(s.hosts)) >= 8 {
 		return false
 	}
 	for _, sent := range s.votes.ballots[voterHeight{source, timeout.Height}] {
 		if sent.Type == protocol.VotePrevote && sent.Round == timeout.Round && s.canHaveCertificate(sent.Ballot) {
 			revealed := wire.Vote{Vote: p.forgeVote(timeout.Ballot), Certificate: s.completeCertificate(sent.Ballot)}
-			p.scheduleEvent(s.random.drawDuration(0, 500*time.Millisecond), func() {
-				s.sendMessage(p, revealed, s.splitRecipients(s.listKeys())[0])
+			p.scheduleEvent(p.getAttackStream().drawDuration(0, 500*time.Millisecond), func() {
+				s.sendMessage(p, revealed, p.splitRecipients(s.listKeys())[0])
 			})
 			return true
 		}
@@ -208,7 +210,7 @@ func (s *simulation) completeCertificate(ballot protocol.Ballot) *protocol.Certi
 func (p *process) forgeCertificate(ballot protocol.Ballot) protocol.Certificate {
 	s, vote := p.simulation, p.forgeVote(ballot)
 	certificate := protocol.Certificate{Ballot: ballot}
-	repeatsIndex := s.random.drawBool(50)
+	repeatsIndex := p.getAttackStream().drawBool(50)
 	for index := range s.ledger.getValidators(ballot.Height).Len() {
 		entry := protocol.CertificateSignature{ValidatorIndex: uint16(index), Signature: vote.Signature}
 		if repeatsIndex {
@@ -216,7 +218,7 @@ func (p *process) forgeCertificate(ballot protocol.Ballot) protocol.Certificate 
 		}
 		certificate.Signatures = append(certificate.Signatures, entry)
 	}
-	if repeatsIndex && s.random.drawBool(30) {
+	if repeatsIndex && p.getAttackStream().drawBool(30) {
 		certificate.Signatures = certificate.Signatures[:1]
 	}
 	return certificate
@@ -233,7 +235,7 @@ func forgeServedBlock(p *process, message wire.Message, recipients []protocol.Pu
 	decoded, err := wire.Decode(wire.KindBlock, encoded)
 	requireNoError(err)
 	forged := decoded.(wire.Block)
-	switch signatures := forged.Certificate.Signatures; s.random.IntN(3) {
+	switch signatures := forged.Certificate.Signatures; p.getAttackStream().IntN(3) {
 	case 0:
 		signatures[len(signatures)-1].Signature[protocol.SignatureSize/2]++
 	case 1:

@@ -13,30 +13,32 @@ import (
 
 // Only host 0 sees the prevote certificate of round 0, so round 1 has another block. Host 3 misses that one, which thus gets no certificate.
 func TestLockedValidatorPrevotesNoOtherBlock(t *testing.T) {
-	const endAt = 150 * time.Second
-	s := newScenario(t, 4, func(p *plan) { p.genesisVersion, p.targetVersion, p.isScripted = release.Number, release.Number, true })
-	s.runTicksUntil(5 * time.Second)
-	s.hosts[0].markImpaired(endAt)
-	s.hosts[3].markImpaired(endAt)
-	var lock protocol.Ballot
-	var conflictingCount int
-	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
-		vote, _ := extractVote(message)
-		switch {
-		case vote.Type == protocol.VotePrevote && vote.Round == 0:
-			return destination.index != 0
-		case vote.Type == protocol.VotePrecommit && source.index == 0:
-			lock = vote.Ballot
-		case vote.Type == protocol.VoteProposal && vote.Round == 1:
-			if destination.index == 0 && vote.Height == lock.Height && vote.BlockHash != lock.BlockHash {
-				conflictingCount++
+	runOnSeeds(t, func(t *seededTest) {
+		const endAt = 150 * time.Second
+		s := newScenario(t, 4, func(p *plan) { p.genesisVersion, p.targetVersion, p.isScripted = release.Number, release.Number, true })
+		s.runTicksUntil(5 * time.Second)
+		s.hosts[0].markImpaired(endAt)
+		s.hosts[3].markImpaired(endAt)
+		var lock protocol.Ballot
+		var conflictingCount int
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			vote, _ := extractVote(message)
+			switch {
+			case vote.Type == protocol.VotePrevote && vote.Round == 0:
+				return destination.index != 0
+			case vote.Type == protocol.VotePrecommit && source.index == 0:
+				lock = vote.Ballot
+			case vote.Type == protocol.VoteProposal && vote.Round == 1:
+				if destination.index == 0 && vote.Height == lock.Height && vote.BlockHash != lock.BlockHash {
+					conflictingCount++
+				}
+				return source.index == 0 || destination.index == 3
 			}
-			return source.index == 0 || destination.index == 3
+			return message.Kind() == wire.KindVotes || vote.Type == protocol.VoteTimeout && source.index == 0
 		}
-		return message.Kind() == wire.KindVotes || vote.Type == protocol.VoteTimeout && source.index == 0
-	}
-	s.runTicksUntil(endAt)
+		s.runTicksUntil(endAt)
 
-	require.Nil(t, s.result.Violation)
-	require.Positive(t, conflictingCount)
+		t.requireNoViolation(s.result)
+		require.Positive(t, conflictingCount)
+	})
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +22,7 @@ const (
 
 // newLoadedScenario returns a network on one protocol version. Its costs resemble
 // those of the reference fleet, which decides about 40,000 transactions within 900 ms.
-func newLoadedScenario(t *testing.T, validatorCount, version int, duration time.Duration, faulty ...behavior) *simulation {
+func newLoadedScenario(t *seededTest, validatorCount, version int, duration time.Duration, faulty ...behavior) *simulation {
 	t.Helper()
 	return newScenario(t, validatorCount, func(p *plan) {
 		p.genesisVersion, p.targetVersion, p.faultsEndAt, p.behaviors = version, version, loadStartAt+duration+drainDuration, faulty
@@ -57,7 +56,7 @@ func offerLoad(s *simulation, ratePerSecond int) *offeredLoad {
 	for submitAt := loadStartAt; submitAt < s.plan.faultsEndAt-drainDuration; submitAt += loadStep {
 		s.scheduleAt(submitAt, func() {
 			for range time.Duration(ratePerSecond) * loadStep / time.Second {
-				load.submitPayment(s.createPayment(1, longValidity), submitAt)
+				load.submitPayment(s.newClient(), s.createPayment(1, longValidity), submitAt)
 			}
 		})
 	}
@@ -65,10 +64,10 @@ func offerLoad(s *simulation, ratePerSecond int) *offeredLoad {
 	return load
 }
 
-func (l *offeredLoad) submitPayment(payment *protocol.Transaction, scheduledAt time.Duration) {
-	switch p := drawElement(l.simulation.random, l.entryHosts...).process; {
+func (l *offeredLoad) submitPayment(client random, payment *protocol.Transaction, scheduledAt time.Duration) {
+	switch p := drawElement(client, l.entryHosts...).process; {
 	case p == nil || p.isPaused() || !p.isCurrent():
-		l.simulation.scheduleAfter(clientRetryDelay, func() { l.submitPayment(payment, scheduledAt) })
+		l.simulation.scheduleAfter(clientRetryDelay, func() { l.submitPayment(client, payment, scheduledAt) })
 	case p.pool.Add(payment, nil) != nil:
 		l.refusedCount++
 	default:
@@ -91,11 +90,11 @@ func (l *offeredLoad) collectSettled() {
 }
 
 // runUntilSettled runs the schedule, and requires that every admitted payment commits.
-func (l *offeredLoad) runUntilSettled(t *testing.T) {
+func (l *offeredLoad) runUntilSettled(t *seededTest) {
 	t.Helper()
 	result, err := l.simulation.run(t.Context())
 	require.NoError(t, err)
-	require.Nil(t, result.Violation)
+	t.requireNoViolation(result)
 	require.Zero(t, len(l.pending), "payments are unsettled; those that settled have a p99 of %s", l.computeP99(loadStartAt))
 }
 

@@ -24,6 +24,11 @@ type plan struct {
 	minRelease               int
 	activationDelay          uint64
 	hasLowReadinessThreshold bool
+	// hasMixedReleases starts each host on a random supported release, and upgrades it to the latest.
+	hasMixedReleases bool
+
+	// upgradesEndAt, unless zero, replaces the middle of the fault phase as the time of the last upgrade.
+	upgradesEndAt time.Duration
 
 	faultsEndAt  time.Duration
 	meanFaultGap time.Duration
@@ -43,12 +48,20 @@ type plan struct {
 	ingressTimePerByte, workTimePerTransaction time.Duration
 	// taskDiscountPercent lowers taskCosts.
 	taskDiscountPercent int
+	// needsHints gives every host an older processor.
+	needsHints bool
 	// isScripted omits the random payments and the upgrades.
 	isScripted bool
 }
 
-// getTargetRelease returns the release that the operators install. It signals no version above targetVersion.
-func (p *plan) getTargetRelease() int { return max(p.targetVersion, p.minRelease) }
+// getTargetBuild returns the build that the operators install. It signals no version above targetVersion.
+func (p *plan) getTargetBuild() build {
+	target := newBuild(max(p.targetVersion, p.minRelease))
+	if p.hasMixedReleases {
+		target.release = release.Number
+	}
+	return target
+}
 
 // defectScope says which validators execute one kind of transfer wrongly.
 type defectScope int
@@ -63,8 +76,10 @@ const (
 func drawPlan(r random, validatorCount int) plan {
 	p := drawFaultlessPlan(r, validatorCount)
 	p.faults = drawSubset(r, faults, drawElement(r, 15, 40, 100))
-	if p.targetVersion >= firstRoutingRelease && r.drawBool(40) {
-		p.minRelease, p.faults = firstRoutingRelease, append(p.faults, slices.Repeat([]fault{linkCuts}, 1+len(p.faults)/4)...)
+	for _, emphasized := range []fault{linkCuts, certificateHiding} {
+		if r.drawBool(25) {
+			p.faults = append(p.faults, slices.Repeat([]fault{emphasized}, 1+len(p.faults)/4)...)
+		}
 	}
 	if p.targetVersion == release.Number && r.drawBool(40) {
 		p.minRelease = release.Number
@@ -106,7 +121,7 @@ func drawFaultlessPlan(r random, validatorCount int) plan {
 		genesisVersion: 1, targetVersion: release.Number,
 		activationDelay: 1 + r.Uint64N(8), hasLowReadinessThreshold: r.drawBool(50),
 		meanFaultGap: drawElement(r, time.Second, 3*time.Second, 8*time.Second),
-		hasBurst:     r.drawBool(10),
+		hasBurst:     r.drawBool(10), hasMixedReleases: r.drawBool(80),
 	}
 	if r.drawBool(60) {
 		p.genesisVersion = 1 + r.IntN(release.Number-1)

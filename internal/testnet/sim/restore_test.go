@@ -11,8 +11,9 @@ import (
 
 // Three restored validators and two that lag are a quorum of seven, and none knows the later blocks.
 func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
+	t.Parallel()
 	for _, method := range []restoreMethod{fileCopy, dataImage, wholeImage} {
-		t.Run(string(method), func(t *testing.T) {
+		runCaseOnSeeds(t, string(method), func(t *seededTest) {
 			const lagAt, restoreAt, returnAt, overrideAt = 35 * time.Second, 45 * time.Second, 60 * time.Second, 75 * time.Second
 			s := newScenario(t, 7, func(p *plan) { p.faultsEndAt = 80 * time.Second })
 			restored, intact, lagging := s.hosts[:3], s.hosts[3:5], s.hosts[5:]
@@ -39,21 +40,24 @@ func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
 			require.NoError(t, err)
 			require.NotNil(t, result.Violation)
 			require.Equal(t, "fresh_start", result.Violation.Property)
+			s.safetyViolation = nil
 		})
 	}
 }
 
 // The validator alone is a quorum of the set in its backup. Its signing record is intact.
 func TestValidatorWithRestoredBlocksServesNoOldState(t *testing.T) {
-	s := newScenario(t, 5, func(p *plan) { p.powers[0], p.faultsEndAt = 100, 60*time.Second })
-	restored := s.hosts[0]
-	s.scheduleAt(45*time.Second, func() {
-		require.EqualValues(t, 50, s.ledger.system.Validators.TotalPower())
-		s.killHost(restored, 0)
-		requireNoError(restored.disk.RemoveAll(config.BlocksDirectory(homeDirectory)))
-		requireNoError(restored.disk.RemoveAll(config.StateDirectory(homeDirectory)))
-		s.replaceDisk(restored, restored.disk)
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 5, func(p *plan) { p.powers[0], p.faultsEndAt = 100, 60*time.Second })
+		restored := s.hosts[0]
+		s.scheduleAt(45*time.Second, func() {
+			require.EqualValues(t, 50, s.ledger.system.Validators.TotalPower())
+			s.killHost(restored, 0)
+			requireNoError(restored.disk.RemoveAll(config.BlocksDirectory(homeDirectory)))
+			requireNoError(restored.disk.RemoveAll(config.StateDirectory(homeDirectory)))
+			s.replaceDisk(restored, restored.disk)
+		})
+		runScenario(t, s)
+		require.True(t, restored.process.replica.GetStatus().IsCurrent)
 	})
-	runScenario(t, s)
-	require.True(t, restored.process.replica.GetStatus().IsCurrent)
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/conformance"
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
@@ -19,13 +21,17 @@ func (s *simulation) createHosts() {
 }
 
 func (s *simulation) addHost(keyIndex int) *host {
+	r := s.getStream("host", len(s.hosts))
 	added := &host{
 		index: len(s.hosts), keyIndex: keyIndex, key: conformance.DeriveValidatorKey(keyIndex),
-		disk: memfs.New(), build: build{release: max(s.plan.genesisVersion, s.plan.minRelease)},
-		clockError: s.random.drawDuration(-s.plan.maxClockError, s.plan.maxClockError),
+		disk: memfs.New(), build: newBuild(max(s.plan.genesisVersion, s.plan.minRelease)),
+		clockError: r.drawDuration(-s.plan.maxClockError, s.plan.maxClockError),
 	}
 	if s.plan.isWideArea {
-		added.region = s.random.IntN(len(roundTripsMs))
+		added.region = r.IntN(len(roundTripsMs))
+	}
+	if s.plan.hasMixedReleases {
+		added.build.release += r.IntN(release.Number - added.build.release + 1)
 	}
 	publicKey := added.key.PublicKey()
 	requireNoError(signer.CreateRecord(added.disk, config.SignerDirectory(homeDirectory), publicKey))
@@ -35,7 +41,7 @@ func (s *simulation) addHost(keyIndex int) *host {
 }
 
 func (s *simulation) createGenesis() {
-	registry := build{release: s.plan.targetVersion}.getRegistry()
+	registry := newBuild(s.plan.targetVersion).getRegistry()
 	// The name varies the genesis hash, and the operators vary the proposer ranking.
 	document := genesis.New(fmt.Sprintf("sim-%d", s.options.Seed), genesisTimeMs, registry.Supported()[s.plan.genesisVersion-1])
 	document.Parameters.BlockIntervalMs = uint64(s.plan.blockInterval.Milliseconds())
@@ -44,7 +50,7 @@ func (s *simulation) createGenesis() {
 		document.Parameters.ReadinessNumerator, document.Parameters.ReadinessDenominator = 7, 10
 	}
 	for index, validator := range s.hosts[:s.plan.validatorCount] {
-		operator := fmt.Sprintf("operator-%d-%d", s.options.Seed, s.random.IntN(min(60, 2*s.plan.validatorCount)))
+		operator := fmt.Sprintf("operator-%d-%d", s.options.Seed, s.getStream("operator").IntN(min(60, 2*s.plan.validatorCount)))
 		document.AddValidator(validator.key.PublicKey(), s.plan.powers[index], operator, "")
 	}
 	document.AddAsset(protocol.Asset{Code: "EUR", Scale: 2, Issuer: getAddress(0)}, protocol.Amount{})
@@ -65,7 +71,7 @@ func (s *simulation) assignRoles() {
 		s.assignWidespreadDefect()
 	}
 	needsDefect := s.plan.defect == defectOnOneValidator
-	for _, candidate := range s.shuffleHosts() {
+	for _, candidate := range s.shuffleHosts(s.getStream("role")) {
 		switch {
 		case !s.canBecomeFaulty(candidate):
 		case needsDefect:
@@ -82,14 +88,14 @@ func (s *simulation) assignRoles() {
 }
 
 func (s *simulation) makeByzantine(target *host) {
-	target.isByzantine, target.isFaultyByRole, target.build.release = true, true, s.plan.getTargetRelease()
+	target.isByzantine, target.isFaultyByRole, target.build = true, true, s.plan.getTargetBuild()
 }
 
 // assignWidespreadDefect puts the defect on about 40% of power, and never on more than 60%.
 func (s *simulation) assignWidespreadDefect() {
 	totalPower := s.ledger.system.Validators.TotalPower()
 	var power uint64
-	for _, candidate := range s.shuffleHosts() {
+	for _, candidate := range s.shuffleHosts(s.getStream("role")) {
 		if added := s.plan.powers[candidate.keyIndex]; 5*power < 2*totalPower && 5*(power+added) <= 3*totalPower {
 			candidate.build.isDefective = true
 			power += added
@@ -123,25 +129,26 @@ func (s *simulation) isFaulty(target *host) bool {
 	return target.isFaultyByRole || target.clockStep != 0 || target.hasLostDisk
 }
 
-func (s *simulation) shuffleHosts() []*host {
+func (s *simulation) shuffleHosts(r random) []*host {
 	shuffled := slices.Clone(s.hosts)
-	s.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	r.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 	return shuffled
 }
 
 // scheduleUpgrades finishes in the first half of the fault phase, so that most activations meet faults.
 func (s *simulation) scheduleUpgrades() {
-	for position, target := range s.shuffleHosts() {
-		upgraded := target.build
-		upgraded.release = s.plan.getTargetRelease()
+	r := s.getStream("upgrade")
+	for position, target := range s.shuffleHosts(r) {
+		upgraded := s.plan.getTargetBuild()
+		upgraded.isDefective = target.build.isDefective
 		if position == 0 && s.plan.hasLaggard && !target.isByzantine {
-			if upgraded.hasOtherDigest = s.random.drawBool(50); !upgraded.hasOtherDigest {
+			if upgraded.hasOtherDigest = r.drawBool(50); !upgraded.hasOtherDigest {
 				s.incrementCounter("fault/stale_release")
 				continue
 			}
 			s.incrementCounter("fault/other_rules_digest")
 		}
-		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt/2), func() { s.installBuild(target, upgraded) })
+		s.scheduleAt(r.drawDuration(0, cmp.Or(s.plan.upgradesEndAt, s.plan.faultsEndAt/2)), func() { s.installBuild(target, upgraded) })
 	}
 }
 
@@ -149,7 +156,7 @@ func (s *simulation) scheduleUpgrades() {
 // correct target release, and a diverged one an empty disk.
 func (s *simulation) repairHosts() {
 	s.writeTrace("the fault phase ends")
-	correct := build{release: s.plan.getTargetRelease()}
+	correct := s.plan.getTargetBuild()
 	for _, target := range s.hosts {
 		if target.isByzantine || target.build.isDefective {
 			s.killHost(target, 0)

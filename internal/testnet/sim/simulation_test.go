@@ -16,12 +16,18 @@ func requireNoViolation(t *testing.T, result Result, err error) {
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
+	requireFullSchedule(t, result)
+}
+
+func requireFullSchedule(t testing.TB, result Result) {
+	t.Helper()
 	require.GreaterOrEqual(t, result.Height, uint64(MinHeight))
 	require.Positive(t, result.Counters["branch/activation"])
 }
 
 func TestFixedSeeds(t *testing.T) {
-	seedCount := uint64(50)
+	t.Parallel()
+	seedCount := 25 * *seedCountFlag
 	if testing.Short() {
 		seedCount = 2
 	}
@@ -29,6 +35,7 @@ func TestFixedSeeds(t *testing.T) {
 	var summary Summary
 	t.Run("seed", func(t *testing.T) {
 		for seed := range seedCount {
+			seed += 25 * *firstSeedFlag
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				result, err := Run(t.Context(), Options{Seed: seed})
@@ -39,7 +46,8 @@ func TestFixedSeeds(t *testing.T) {
 			})
 		}
 	})
-	if testing.Short() || summary.ScheduleCount < int(seedCount) {
+	// Fewer schedules can miss a fault or a behavior by chance.
+	if summary.ScheduleCount < 100 {
 		return
 	}
 	for _, expected := range faults {
@@ -60,7 +68,7 @@ func TestSeedDeterminesEveryMessage(t *testing.T) {
 		random := newRandom(options.Seed)
 		plan := drawFaultlessPlan(random, MinValidatorCount)
 		plan.faults, plan.behaviors, plan.hasTwins = faults, behaviors, true
-		result, err := newSimulation(options, random, plan).run(t.Context())
+		result, err := newSimulation(options, plan).run(t.Context())
 		requireNoViolation(t, result, err)
 		return result
 	}

@@ -13,15 +13,17 @@ import (
 
 // Three of four validators are online, and a height takes three fsyncs of the slow one.
 func TestTimeoutsAdaptToTheDiskOfANeededValidator(t *testing.T) {
+	t.Parallel()
 	for syncDelay, adaptationDuration := range map[time.Duration]time.Duration{
 		time.Second: 30 * time.Second, 1500 * time.Millisecond: time.Minute, 2300 * time.Millisecond: 2 * time.Minute,
 	} {
-		t.Run(syncDelay.String(), func(t *testing.T) {
+		runCaseOnSeeds(t, syncDelay.String(), func(t *seededTest) {
 			const measuredDuration = time.Minute
 			adaptedAt := scenarioStart + adaptationDuration
 			recoveryAt := adaptedAt + measuredDuration
 			s := newScenario(t, 4, func(p *plan) {
 				p.genesisVersion, p.targetVersion, p.faultsEndAt = release.Number-1, release.Number, recoveryAt+3*maxBlockGap
+				p.upgradesEndAt = earlyUpgradesEndAt
 			})
 			s.scheduleAt(scenarioStart, func() {
 				s.killHost(s.hosts[3], recoveryAt-s.now)
@@ -49,25 +51,27 @@ func TestTimeoutsAdaptToTheDiskOfANeededValidator(t *testing.T) {
 
 // Failing links lose two prevotes of a bare quorum and their copies, and later messages take the detour of a relay.
 func TestRepeatedLinkFailureWithSlowDisksKeepsTheGapBound(t *testing.T) {
-	const onlineCount, relayLatency = 7, 150 * time.Millisecond
-	s := newScenario(t, 10, func(p *plan) { p.genesisVersion, p.targetVersion, p.isScripted = release.Number, release.Number, true })
-	s.runTicksUntil(3 * time.Second)
-	for _, target := range s.hosts[onlineCount:] {
-		s.killHost(target, time.Minute)
-	}
-	for _, target := range s.hosts[:onlineCount] {
-		s.delaySyncs(target, maxOnlineSyncDelay, time.Minute)
-	}
-	s.addedLatency = relayLatency
-	s.runTicksUntil(15 * time.Second)
-	height := s.ledger.header.Height + 2
-	s.dropsMessage = func(source, _ *host, message wire.Message) bool {
-		vote, _ := extractVote(message)
-		_, isCopy := message.(wire.Votes)
-		return isCopy || vote.Height == height && vote.Type == protocol.VotePrevote && vote.Round == 0 && source.index < 2
-	}
-	s.runTicksUntil(25 * time.Second)
+	runOnSeeds(t, func(t *seededTest) {
+		const onlineCount, relayLatency = 7, 150 * time.Millisecond
+		s := newScenario(t, 10, func(p *plan) { p.genesisVersion, p.targetVersion, p.isScripted = release.Number, release.Number, true })
+		s.runTicksUntil(3 * time.Second)
+		for _, target := range s.hosts[onlineCount:] {
+			s.killHost(target, time.Minute)
+		}
+		for _, target := range s.hosts[:onlineCount] {
+			s.delaySyncs(target, maxOnlineSyncDelay, time.Minute)
+		}
+		s.addedLatency = relayLatency
+		s.runTicksUntil(15 * time.Second)
+		height := s.ledger.header.Height + 2
+		s.dropsMessage = func(source, _ *host, message wire.Message) bool {
+			vote, _ := extractVote(message)
+			_, isCopy := message.(wire.Votes)
+			return isCopy || vote.Height == height && vote.Type == protocol.VotePrevote && vote.Round == 0 && source.index < 2
+		}
+		s.runTicksUntil(25 * time.Second)
 
-	require.Equal(t, 1, s.result.Counters["branch/empty_leaderless_block"])
-	require.Nil(t, s.result.Violation)
+		require.Equal(t, 1, s.result.Counters["branch/empty_leaderless_block"])
+		t.requireNoViolation(s.result)
+	})
 }

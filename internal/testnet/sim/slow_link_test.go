@@ -11,24 +11,26 @@ import (
 
 // The first block of the burst takes 8 s on the link of a needed validator, and so does each reply to a pull.
 func TestBurstSettlesOverTheSlowLinkOfANeededValidator(t *testing.T) {
-	const burstCount, endAt, timePerByte = 6000, 130 * time.Second, 8 * time.Microsecond
-	s := newLoadedScenario(t, 4, release.Number, endAt)
-	s.runTicksUntil(6 * time.Second)
-	s.killHost(s.hosts[3], endAt)
-	s.hosts[2].ingressTimePerByte = timePerByte
-	s.hosts[2].markImpaired(endAt)
-	s.runTicksUntil(10 * time.Second)
-	for index := range burstCount {
-		require.NoError(t, s.hosts[index%2].process.pool.Add(s.createPayment(1, longValidity), nil))
-	}
-	s.runTicksUntil(endAt)
+	runOnSeeds(t, func(t *seededTest) {
+		const burstCount, endAt, timePerByte = 6000, 130 * time.Second, 8 * time.Microsecond
+		s := newLoadedScenario(t, 4, release.Number, endAt)
+		s.runTicksUntil(6 * time.Second)
+		s.killHost(s.hosts[3], endAt)
+		s.hosts[2].ingressTimePerByte = timePerByte
+		s.hosts[2].markImpaired(endAt)
+		s.runTicksUntil(10 * time.Second)
+		for index := range burstCount {
+			require.NoError(t, s.hosts[index%2].process.pool.Add(s.createPayment(1, longValidity), nil))
+		}
+		s.runTicksUntil(endAt)
 
-	require.Nil(t, s.result.Violation)
-	require.Greater(t, len(s.ledger.isExecuted), burstCount)
+		t.requireNoViolation(s.result)
+		require.Greater(t, len(s.ledger.isExecuted), burstCount)
+	})
 }
 
 // offerLoadOverSlowLink offers 1,000 tx/s to an exact quorum of validatorCount, and slows one inbound link to timePerByte after 10 s.
-func offerLoadOverSlowLink(t *testing.T, validatorCount int, timePerByte time.Duration) *offeredLoad {
+func offerLoadOverSlowLink(t *seededTest, validatorCount int, timePerByte time.Duration) *offeredLoad {
 	t.Helper()
 	s := newLoadedScenario(t, validatorCount, release.Number, 90*time.Second)
 	s.scheduleAt(loadStartAt-time.Second, func() {
@@ -46,26 +48,30 @@ func offerLoadOverSlowLink(t *testing.T, validatorCount int, timePerByte time.Du
 
 // A link of 1 Mbit/s carries about 600 tx/s, because each of the two other validators sends every segment.
 func TestNetworkCommitsWhatASlowLinkCarries(t *testing.T) {
-	const period, minRatePerSecond = 20 * time.Second, 350
-	load := offerLoadOverSlowLink(t, 4, 8*time.Microsecond)
-	s := load.simulation
-	s.runTicksUntil(30 * time.Second)
-	for range 3 {
-		earlierCount := len(load.settled)
-		require.LessOrEqual(t, measureLongestGap(s, s.now+period), maxBlockGap)
-		require.Greater(t, len(load.settled)-earlierCount, minRatePerSecond*int(period.Seconds()))
-	}
+	runOnSeeds(t, func(t *seededTest) {
+		const period, minRatePerSecond = 20 * time.Second, 350
+		load := offerLoadOverSlowLink(t, 4, 8*time.Microsecond)
+		s := load.simulation
+		s.runTicksUntil(30 * time.Second)
+		for range 3 {
+			earlierCount := len(load.settled)
+			require.LessOrEqual(t, measureLongestGap(s, s.now+period), maxBlockGap)
+			require.Greater(t, len(load.settled)-earlierCount, minRatePerSecond*int(period.Seconds()), "the throughput is too low")
+		}
 
-	require.Nil(t, s.result.Violation)
-	require.Positive(t, load.refusedCount)
-	require.Less(t, len(load.pending), 60*minRatePerSecond, "the mempools hold over a minute of payments")
+		t.requireNoViolation(s.result)
+		require.Positive(t, load.refusedCount)
+		require.Less(t, len(load.pending), 60*minRatePerSecond, "the mempools hold over a minute of payments")
+	})
 }
 
 // At 0.5 Mbit/s even the smallest blocks fail at first, which raises the timeouts.
 func TestVerySlowLinkKeepsTheGapBound(t *testing.T) {
-	load := offerLoadOverSlowLink(t, 4, 16*time.Microsecond)
-	earlierCount := len(load.settled)
+	runOnSeeds(t, func(t *seededTest) {
+		load := offerLoadOverSlowLink(t, 4, 16*time.Microsecond)
+		earlierCount := len(load.settled)
 
-	require.LessOrEqual(t, measureLongestGap(load.simulation, 80*time.Second), maxBlockGap)
-	require.Greater(t, len(load.settled)-earlierCount, 4000)
+		require.LessOrEqual(t, measureLongestGap(load.simulation, 80*time.Second), maxBlockGap)
+		require.Greater(t, len(load.settled)-earlierCount, 4000, "the throughput is too low")
+	})
 }

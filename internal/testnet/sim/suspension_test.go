@@ -12,7 +12,7 @@ import (
 )
 
 // countSuspended returns how many validators were ever suspended, and requires that all are Byzantine.
-func countSuspended(t *testing.T, s *simulation) int {
+func countSuspended(t *seededTest, s *simulation) int {
 	t.Helper()
 	isSuspended := map[*host]bool{}
 	if record := s.ledger.system.Proposers; record != nil {
@@ -26,21 +26,23 @@ func countSuspended(t *testing.T, s *simulation) int {
 }
 
 func TestFaultyProposersAreSuspended(t *testing.T) {
+	t.Parallel()
 	for _, faulty := range []behavior{abandonedOutline, lateProposal, totalCensorship, proposalForgery, hiddenOffer} {
-		t.Run(faulty.name, func(t *testing.T) {
+		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			s := newLoadedScenario(t, 7, 4, 50*time.Second, faulty, withheldShards)
 			load := offerLoad(s, 100)
 			load.runUntilSettled(t)
 			t.Logf("p99 %s", load.computeP99(25*time.Second))
-			require.Equal(t, 2, countSuspended(t, s))
-			require.Less(t, load.computeP99(25*time.Second), 2*time.Second)
+			require.Equal(t, 2, countSuspended(t, s), "a faulty proposer is not suspended")
+			require.Less(t, load.computeP99(25*time.Second), 2*time.Second, "p99 exceeds the limit")
 		})
 	}
 }
 
 func TestFaultyValidatorsSuspendNoCorrectOne(t *testing.T) {
+	t.Parallel()
 	for _, faulty := range []behavior{partialCensorship, selectiveOffer, outlineForNext, outlineForOthers, {name: "send_to_subset", replace: sendToSubset}} {
-		t.Run(faulty.name, func(t *testing.T) {
+		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			s := newLoadedScenario(t, 7, 4, 50*time.Second, faulty, falseReports, withheldShards, wrongCopies)
 			hasWithdrawn := map[*host]bool{}
 			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
@@ -58,6 +60,7 @@ func TestFaultyValidatorsSuspendNoCorrectOne(t *testing.T) {
 }
 
 func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
+	t.Parallel()
 	partitionThrice := func(duration time.Duration) func(*simulation) {
 		return func(s *simulation) {
 			for _, startAt := range []time.Duration{10 * time.Second, 24300 * time.Millisecond, 38600 * time.Millisecond} {
@@ -97,7 +100,7 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runCaseOnSeeds(t, name, func(t *seededTest) {
 			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
 			scheduleIncident(s)
 			offerLoad(s, 100).runUntilSettled(t)
@@ -107,30 +110,33 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 }
 
 func TestColdProposerIsNotSuspendedAfterAPowerLossOfAllHosts(t *testing.T) {
-	const lossAt, warmAt = 10 * time.Second, 50 * time.Second
-	s := newLoadedScenario(t, 7, release.Number, 50*time.Second)
-	s.scheduleAt(lossAt, func() {
-		for _, target := range s.hosts {
-			s.cutPower(target, time.Second)
+	runOnSeeds(t, func(t *seededTest) {
+		const lossAt, warmAt = 10 * time.Second, 50 * time.Second
+		s := newLoadedScenario(t, 7, release.Number, 50*time.Second)
+		s.scheduleAt(lossAt, func() {
+			for _, target := range s.hosts {
+				s.cutPower(target, time.Second)
+			}
+		})
+		// Only the proposer reads its block's accounts from the disk before the others wait for it.
+		var coldTurnCount int
+		s.observeBlock = func(uint32) {
+			if proposer := s.listNextProposers()[0]; proposer.index < 2 && s.now > lossAt && s.now < warmAt {
+				proposer.workStalledUntil = s.now + 2*time.Second
+				coldTurnCount++
+			}
 		}
+		s.runTicksUntil(warmAt + maxBlockGap)
+		t.requireNoViolation(s.result)
+		require.Greater(t, coldTurnCount, 2)
+		require.Zero(t, countSuspended(t, s))
 	})
-	// Only the proposer reads its block's accounts from the disk before the others wait for it.
-	var coldTurnCount int
-	s.observeBlock = func(uint32) {
-		if proposer := s.listNextProposers()[0]; proposer.index < 2 && s.now > lossAt && s.now < warmAt {
-			proposer.workStalledUntil = s.now + 2*time.Second
-			coldTurnCount++
-		}
-	}
-	s.runTicksUntil(warmAt + maxBlockGap)
-	require.Nil(t, s.result.Violation)
-	require.Greater(t, coldTurnCount, 2)
-	require.Zero(t, countSuspended(t, s))
 }
 
 func TestSlowSubstituteGetsNoProposerSuspended(t *testing.T) {
+	t.Parallel()
 	for _, killOffset := range []time.Duration{-time.Second, 3 * time.Second} {
-		t.Run(killOffset.String(), func(t *testing.T) {
+		runCaseOnSeeds(t, killOffset.String(), func(t *seededTest) {
 			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
 			killed := s.hosts[0]
 			s.scheduleAt(loadStartAt+killOffset, func() { s.killHost(killed, 40*time.Second) })
@@ -149,19 +155,22 @@ func TestSlowSubstituteGetsNoProposerSuspended(t *testing.T) {
 }
 
 func TestSegmentThatEveryRelayWithholdsFailsNoRound(t *testing.T) {
-	s := newLoadedScenario(t, 13, release.Number, 10*time.Second)
-	s.dropsMessage = func(source, _ *host, message wire.Message) bool {
-		shard, isShard := message.(wire.Shard)
-		return isShard && s.ledger.system.Validators.At(int(shard.Header.ProposerIndex)).PublicKey != source.key.PublicKey()
-	}
-	offerLoad(s, 50).runUntilSettled(t)
-	require.Zero(t, s.result.Counters["log/entered a later round"])
+	runOnSeeds(t, func(t *seededTest) {
+		s := newLoadedScenario(t, 13, release.Number, 10*time.Second)
+		s.dropsMessage = func(source, _ *host, message wire.Message) bool {
+			shard, isShard := message.(wire.Shard)
+			return isShard && s.ledger.system.Validators.At(int(shard.Header.ProposerIndex)).PublicKey != source.key.PublicKey()
+		}
+		offerLoad(s, 50).runUntilSettled(t)
+		require.Zero(t, s.result.Counters["log/entered a later round"])
+	})
 }
 
 // A slow disk makes a correct validator pause its offer to propose, which a faulty one never does.
 func TestFaultyValidatorGetsNoMonopolyWhileAllOthersLag(t *testing.T) {
+	t.Parallel()
 	for _, faulty := range []behavior{totalCensorship, abandonedOutline} {
-		t.Run(faulty.name, func(t *testing.T) {
+		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			s := newLoadedScenario(t, 4, release.Number, 30*time.Second, faulty)
 			s.scheduleAt(loadStartAt, func() {
 				for _, target := range s.hosts {
@@ -179,8 +188,9 @@ func TestFaultyValidatorGetsNoMonopolyWhileAllOthersLag(t *testing.T) {
 }
 
 func TestAnotherProposerCommitsTheRoundAfterAFailedOne(t *testing.T) {
+	t.Parallel()
 	for _, faulty := range []behavior{abandonedOutline, {name: "withhold_block", replace: withholdData}} {
-		t.Run(faulty.name, func(t *testing.T) {
+		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			// Version 3 suspends nobody, so the faulty validator fails about 30 turns.
 			s := newScenario(t, 4, func(p *plan) {
 				p.genesisVersion, p.targetVersion, p.minRelease = 2, 3, release.Number

@@ -14,10 +14,10 @@ import (
 const cutAt = 15 * time.Second
 
 // newRoutingScenario returns a scenario whose hosts route from the start, beginning under protocol version 1.
-func newRoutingScenario(t *testing.T, validatorCount int) *simulation {
+func newRoutingScenario(t *seededTest, validatorCount int) *simulation {
 	t.Helper()
 	return newScenario(t, validatorCount, func(p *plan) {
-		p.minRelease, p.targetVersion, p.faultsEndAt = firstRoutingRelease, firstRoutingRelease, cutAt+40*time.Second
+		p.minRelease, p.targetVersion, p.faultsEndAt = OldestRelease, OldestRelease, cutAt+40*time.Second
 	})
 }
 
@@ -27,7 +27,7 @@ func (s *simulation) scheduleCut(at time.Duration, isMissing topology, isOneWay 
 
 // measureReceiptDelays runs s with a payment every 100 ms while the links are cut. It returns, in
 // ascending order, the times until the admitting node committed each. Every correct running node must stay current.
-func measureReceiptDelays(t *testing.T, s *simulation) (delays []time.Duration) {
+func measureReceiptDelays(t *seededTest, s *simulation) (delays []time.Duration) {
 	t.Helper()
 	var awaitReceipt func(pending *submission, submittedAt time.Duration, height uint64)
 	awaitReceipt = func(pending *submission, submittedAt time.Duration, height uint64) {
@@ -61,17 +61,19 @@ func getP99(sorted []time.Duration) time.Duration { return sorted[len(sorted)*99
 func isFirstLink(_, second, _ int) bool { return second == 1 }
 
 func TestExactQuorumCommitsAcrossMissingLink(t *testing.T) {
+	t.Parallel()
 	for _, isOneWay := range []bool{false, true} {
-		t.Run(fmt.Sprintf("one_way_%t", isOneWay), func(t *testing.T) {
+		runCaseOnSeeds(t, fmt.Sprintf("one_way_%t", isOneWay), func(t *seededTest) {
 			s := newRoutingScenario(t, 4)
 			s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now) })
 			s.scheduleCut(cutAt, isFirstLink, isOneWay)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
 	}
 }
 
 func TestReceiptsStayFastInSparseTopologies(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name           string
 		validatorCount int
@@ -83,44 +85,46 @@ func TestReceiptsStayFastInSparseTopologies(t *testing.T) {
 		{"ring_of_seven", 7, isOutsideRing, maxBlockGap},
 		{"line_of_seven", 7, isOutsideLine, maxSettlementDelay},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		runCaseOnSeeds(t, test.name, func(t *seededTest) {
 			s := newRoutingScenario(t, test.validatorCount)
 			s.scheduleCut(cutAt, test.isMissing, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), test.maxP99)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), test.maxP99, "p99 exceeds the limit")
 		})
 	}
 }
 
 // The cost of a silent failure depends on the step of the round that it interrupts.
 func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
+	t.Parallel()
 	const validatorCount, asia = 10, 4
 	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
-		newRegions := func(t *testing.T) *simulation {
+		newRegions := func(t *seededTest) *simulation {
 			s := newRoutingScenario(t, validatorCount)
 			for index, target := range s.hosts {
 				target.region = index / 2
 			}
 			return s
 		}
-		t.Run(fmt.Sprintf("asia_from_europe_at_%s", offset), func(t *testing.T) {
+		runCaseOnSeeds(t, fmt.Sprintf("asia_from_europe_at_%s", offset), func(t *seededTest) {
 			s := newRegions(t)
 			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return (first/2 == 2 || first/2 == 3) && second/2 == asia }, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
-		t.Run(fmt.Sprintf("exact_quorum_at_%s", offset), func(t *testing.T) {
+		runCaseOnSeeds(t, fmt.Sprintf("exact_quorum_at_%s", offset), func(t *seededTest) {
 			s := newRegions(t)
 			for _, index := range []int{1, 3, 5} {
 				s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[index], s.plan.faultsEndAt-s.now) })
 			}
 			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return first+second == 11 }, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
 	}
 }
 
 func TestValidatorsRestartBehindRelays(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*simulation, *host, time.Duration) bool{"killed": killProcess, "power_lost": losePower, "wiped": wipeDisk} {
-		t.Run(name, func(t *testing.T) {
+		runCaseOnSeeds(t, name, func(t *seededTest) {
 			s := newRoutingScenario(t, 4)
 			s.scheduleCut(0, isOutsideLine, false)
 			s.scheduleAt(cutAt, func() {
@@ -137,8 +141,9 @@ func TestValidatorsRestartBehindRelays(t *testing.T) {
 
 // In a ring of four, the relay is one of two between its neighbors, and the other three are an exact quorum.
 func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
+	t.Parallel()
 	for relayIndex := range 4 {
-		t.Run(fmt.Sprint(relayIndex), func(t *testing.T) {
+		runCaseOnSeeds(t, fmt.Sprint(relayIndex), func(t *seededTest) {
 			s := newRoutingScenario(t, 4)
 			s.scheduleCut(0, isOutsideRing, false)
 			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
@@ -157,15 +162,17 @@ func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
 }
 
 func TestValidatorThatMissedTheProposersFailureVotesForItsReplacement(t *testing.T) {
-	s := newIdleNetwork(t, 4, true)
-	s.runTicksUntil(s.ledger.committedAt + 1300*time.Millisecond)
-	ranked, height := s.listNextProposers(), s.ledger.header.Height
-	s.cutLinks([]*host{ranked[0], ranked[3]}, isFirstLink, false, time.Minute)
-	s.killHost(ranked[0], time.Minute)
+	runOnSeeds(t, func(t *seededTest) {
+		s := newIdleNetwork(t, 4, true)
+		s.runTicksUntil(s.ledger.committedAt + 1300*time.Millisecond)
+		ranked, height := s.listNextProposers(), s.ledger.header.Height
+		s.cutLinks([]*host{ranked[0], ranked[3]}, isFirstLink, false, time.Minute)
+		s.killHost(ranked[0], time.Minute)
 
-	for s.ledger.header.Height == height {
-		s.runTick()
-	}
+		for s.ledger.header.Height == height {
+			s.runTick()
+		}
 
-	require.Zero(t, s.result.Counters["log/entered a later round"])
+		require.Zero(t, s.result.Counters["log/entered a later round"])
+	})
 }

@@ -50,6 +50,8 @@ type submission struct {
 	// or halts, so a transaction that a node forgets never settles.
 	holder     *process
 	admittedAt time.Duration
+	// client selects the node of each attempt.
+	client random
 }
 
 type workload struct {
@@ -59,11 +61,12 @@ type workload struct {
 }
 
 func (s *simulation) scheduleWorkload() {
-	for submitAt := time.Duration(0); submitAt < s.plan.faultsEndAt; submitAt += s.random.drawDuration(0, 2*meanSubmissionGap) {
+	r := s.getStream("arrival")
+	for submitAt := time.Duration(0); submitAt < s.plan.faultsEndAt; submitAt += r.drawDuration(0, 2*meanSubmissionGap) {
 		s.scheduleAt(submitAt, s.submitPayment)
 	}
 	if s.plan.hasBurst {
-		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt), func() {
+		s.scheduleAt(r.drawDuration(0, s.plan.faultsEndAt), func() {
 			for range burstCount {
 				s.submitTransaction(s.createPayment(1, longValidity))
 			}
@@ -71,40 +74,47 @@ func (s *simulation) scheduleWorkload() {
 	}
 	s.scheduleAt(s.plan.faultsEndAt*2/3, s.proposeIssuerChange)
 	if !slices.Equal(s.plan.powers, s.plan.changedPowers) {
-		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt*3/4), s.proposeSetChange)
+		s.scheduleAt(r.drawDuration(0, s.plan.faultsEndAt*3/4), s.proposeSetChange)
 	}
 }
 
 func (s *simulation) submitPayment() {
-	if s.plan.defect != defectNowhere && s.now > s.plan.faultsEndAt/5 && s.random.drawBool(35) {
+	r := s.getStream("payment")
+	if s.plan.defect != defectNowhere && s.now > s.plan.faultsEndAt/5 && r.drawBool(35) {
 		s.submitTransaction(s.createDefectTrigger()).isDisputed = true
 		return
 	}
 	validity := longValidity
-	if s.random.drawBool(10) {
-		validity = s.random.drawDuration(0, shortValidity)
+	if r.drawBool(10) {
+		validity = r.drawDuration(0, shortValidity)
 	}
-	s.submitTransaction(s.createPayment(protocol.Version(1+s.random.IntN(s.plan.targetVersion)), validity))
+	s.submitTransaction(s.createPayment(protocol.Version(1+r.IntN(s.plan.targetVersion)), validity))
 }
 
 func (s *simulation) createDefectTrigger() *protocol.Transaction {
-	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: protocol.NewAmount(defectTriggerAmount)}
-	return s.signOperation(transfer, longValidity, getAccountKeys()[s.random.IntN(accountCount)])
+	r := s.getStream("payment")
+	transfer := protocol.Transfer{To: getAddress(r.IntN(accountCount)), Amount: protocol.NewAmount(defectTriggerAmount)}
+	return s.signOperation(transfer, longValidity, getAccountKeys()[r.IntN(accountCount)])
 }
 
-// createPayment returns a payment in the format that version introduced. Some are overdrafts.
+// createPayment returns the next payment of the correct clients.
 func (s *simulation) createPayment(version protocol.Version, validity time.Duration) *protocol.Transaction {
-	senderIndex := s.random.IntN(sharedAccountIndex)
-	amount := protocol.NewAmount(1 + s.random.Uint64N(defectTriggerAmount-1))
-	if s.random.drawBool(10) {
+	return s.drawPayment(s.getStream("payment"), version, validity)
+}
+
+// drawPayment returns a payment in the format that version introduced. Some are overdrafts.
+func (s *simulation) drawPayment(r random, version protocol.Version, validity time.Duration) *protocol.Transaction {
+	senderIndex := r.IntN(sharedAccountIndex)
+	amount := protocol.NewAmount(1 + r.Uint64N(defectTriggerAmount-1))
+	if r.drawBool(10) {
 		amount = protocol.NewAmount(openingBalance)
 	}
-	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: amount}
+	transfer := protocol.Transfer{To: getAddress(r.IntN(accountCount)), Amount: amount}
 	leg := settlement.Leg{From: getAddress(senderIndex), To: transfer.To, Amount: amount}
-	if version >= account.Version && s.random.drawBool(40) {
-		return s.createAccountTransaction(transfer, validity)
+	if version >= account.Version && r.drawBool(40) {
+		return s.createAccountTransaction(r, transfer, validity)
 	} else if version >= keyed.Version {
-		return s.createKeyedTransaction(senderIndex, leg, validity)
+		return s.createKeyedTransaction(r, senderIndex, leg, validity)
 	}
 	operations := []protocol.Operation{
 		transfer, reference.Transfer{Transfer: transfer, Reference: "INV-1"}, settlement.Settlement{Legs: []settlement.Leg{leg, leg}},
@@ -120,8 +130,11 @@ func (s *simulation) signOperation(operation protocol.Operation, validity time.D
 	return transaction
 }
 
+// newClient returns the stream of one request, whose retries therefore change no other request.
+func (s *simulation) newClient() random { return newRandom(s.getStream("client").Uint64()) }
+
 func (s *simulation) submitTransaction(transaction *protocol.Transaction) *submission {
-	added := &submission{transaction: transaction}
+	added := &submission{transaction: transaction, client: s.newClient()}
 	s.workload.pending = append(s.workload.pending, added)
 	s.offerSubmission(added)
 	return added
@@ -144,7 +157,7 @@ func (s *simulation) resubmitTransactions() {
 // offerSubmission tries one correct host, which applies the node's availability check and the version gate.
 func (s *simulation) offerSubmission(pending *submission) {
 	pending.holder = nil
-	p := drawElement(s.random, s.hosts...).process
+	p := drawElement(pending.client, s.hosts...).process
 	if p == nil || p.host.isByzantine || p.isPaused() || p.availability.Mode == nodeinfo.ModeDraining || !p.isCurrent() {
 		return
 	}

@@ -36,23 +36,23 @@ func newAccountControl(validators *protocol.ValidatorSet, parameters protocol.Pa
 }
 
 // drawSigners returns the original key of the shared account, another key or both.
-func (s *simulation) drawSigners() []*protocol.PrivateKey {
+func drawSigners(r random) []*protocol.PrivateKey {
 	keys := []*protocol.PrivateKey{getAccountKeys()[sharedAccountIndex], getAccountKeys()[1]}
-	return drawElement(s.random, keys[:1], keys[1:], keys)
+	return drawElement(r, keys[:1], keys[1:], keys)
 }
 
 // createAccountTransaction ignores the current signers, so changes race with pending payments.
-func (s *simulation) createAccountTransaction(transfer protocol.Transfer, validity time.Duration) *protocol.Transaction {
+func (s *simulation) createAccountTransaction(r random, transfer protocol.Transfer, validity time.Duration) *protocol.Transaction {
 	transfer.Asset = restrictedAsset
-	newKeys, signers := protocol.ListPublicKeys(s.drawSigners()), s.drawSigners()
+	newKeys, signers := protocol.ListPublicKeys(drawSigners(r)), drawSigners(r)
 	newSigners, err := protocol.NewSignerSet(len(newKeys), newKeys...)
 	requireNoError(err)
-	sender, operation := getAddress(sharedAccountIndex), drawElement[protocol.Operation](s.random, transfer, transfer, account.SetSigners{Signers: newSigners})
-	if s.random.drawBool(30) {
-		index := drawElement(s.random, issuerIndex, issuerIndex, issuerIndex, successorIndex)
+	sender, operation := getAddress(sharedAccountIndex), drawElement[protocol.Operation](r, transfer, transfer, account.SetSigners{Signers: newSigners})
+	if r.drawBool(30) {
+		index := drawElement(r, issuerIndex, issuerIndex, issuerIndex, successorIndex)
 		sender, signers = getAddress(index), []*protocol.PrivateKey{getAccountKeys()[index]}
-		freeze := account.Freeze{Holder: getAddress(sharedAccountIndex), Asset: transfer.Asset, IsFrozen: s.random.drawBool(70)}
-		operation = drawElement[protocol.Operation](s.random, freeze, account.Pause{Asset: transfer.Asset, IsPaused: s.random.drawBool(50)})
+		freeze := account.Freeze{Holder: getAddress(sharedAccountIndex), Asset: transfer.Asset, IsFrozen: r.drawBool(70)}
+		operation = drawElement[protocol.Operation](r, freeze, account.Pause{Asset: transfer.Asset, IsPaused: r.drawBool(50)})
 	}
 	transaction := s.signOperation(payment.AttachAccount(operation, sender, protocol.ListPublicKeys(signers)), validity, signers...)
 	s.ledger.control.isTracked[transaction.ID()] = true

@@ -21,15 +21,15 @@ type keyedPayment struct {
 }
 
 // createKeyedTransaction returns a new payment of leg, or a newly signed copy or the cancel of a recent one.
-func (s *simulation) createKeyedTransaction(senderIndex int, leg settlement.Leg, validity time.Duration) *protocol.Transaction {
+func (s *simulation) createKeyedTransaction(r random, senderIndex int, leg settlement.Leg, validity time.Duration) *protocol.Transaction {
 	var payment *keyedPayment
-	if count := len(s.workload.keyedPayments); count > 0 && s.random.drawBool(60) {
-		payment = drawElement(s.random, s.workload.keyedPayments[max(count-recentPaymentCount, 0):]...)
+	if count := len(s.workload.keyedPayments); count > 0 && r.drawBool(60) {
+		payment = drawElement(r, s.workload.keyedPayments[max(count-recentPaymentCount, 0):]...)
 	} else {
-		payment = s.addKeyedPayment(senderIndex, leg)
+		payment = s.addKeyedPayment(r, senderIndex, leg)
 	}
 	operation := payment.operation
-	if s.random.drawBool(20) {
+	if r.drawBool(20) {
 		operation = keyed.Cancel{Key: payment.key}
 	}
 	transaction := s.signOperation(operation, validity, getAccountKeys()[payment.senderIndex])
@@ -37,9 +37,9 @@ func (s *simulation) createKeyedTransaction(senderIndex int, leg settlement.Leg,
 	return transaction
 }
 
-func (s *simulation) addKeyedPayment(senderIndex int, leg settlement.Leg) *keyedPayment {
+func (s *simulation) addKeyedPayment(r random, senderIndex int, leg settlement.Leg) *keyedPayment {
 	details := keyed.Details{Key: protocol.IdempotencyKey{Series: protocol.Series{1}, Index: uint64(len(s.workload.keyedPayments))}}
-	payment := &keyedPayment{senderIndex: senderIndex, key: details.Key, operation: drawElement[protocol.Operation](s.random,
+	payment := &keyedPayment{senderIndex: senderIndex, key: details.Key, operation: drawElement[protocol.Operation](r,
 		keyed.Transfer{Transfer: protocol.Transfer{To: leg.To, Amount: leg.Amount}, Details: details},
 		keyed.Settlement{Settlement: settlement.Settlement{Legs: []settlement.Leg{leg, leg}}, Details: details},
 	)}

@@ -32,6 +32,9 @@ var (
 	loadDuration     = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
 	failoverDelay    = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
 	discountPercent  = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
+	mbits            = flag.Float64("mbit", 50, "Mbit/s of each uplink and downlink under --fault narrow")
+	costFactor       = flag.Int("cost-factor", 8, "factor on the CPU time per transaction under --fault overload")
+	needsHints       = flag.Bool("hints", false, "send signature hints with each transaction, as machines without AVX-512 need")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
 	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
 	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
@@ -43,8 +46,8 @@ var releases []int
 func main() {
 	flag.Func("release", "release whose capabilities the validators have; repeat it for equal shares", func(value string) error {
 		number, err := strconv.Atoi(value)
-		if releases = append(releases, number); err != nil || number < 1 || number > release.Number {
-			return fmt.Errorf("expected 1 to %d", release.Number)
+		if releases = append(releases, number); err != nil || number < sim.OldestRelease || number > release.Number {
+			return fmt.Errorf("expected %d to %d", sim.OldestRelease, release.Number)
 		}
 		return nil
 	})
@@ -69,6 +72,8 @@ func validateFlags() error {
 		return fmt.Errorf("--validators is %d, expected at least %d", *validatorCount, sim.MinValidatorCount)
 	case min(*seedCount, *workerCount, *rate) < 1:
 		return errors.New("--count, --workers and --rate must be at least 1")
+	case *mbits < 0.001 || *costFactor < 1:
+		return errors.New("--mbit must be at least 0.001, and --cost-factor at least 1")
 	case *discountPercent < 0 || *discountPercent > 100:
 		return errors.New("--discount must be from 0 to 100")
 	}
@@ -98,7 +103,7 @@ func runSeeds() error {
 		options := sim.FleetOptions{
 			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
-			Releases: releases, TaskDiscountPercent: *discountPercent,
+			Releases: releases, TaskDiscountPercent: *discountPercent, BitRate: int64(*mbits * 1e6), CostFactor: *costFactor, NeedsHints: *needsHints,
 		}
 		if *isTraced {
 			options.Trace = os.Stderr
@@ -116,11 +121,12 @@ func runSeeds() error {
 }
 
 func printResults(results []sim.FleetResult) {
-	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  over_2s  block_gap  refused  cores  messages/s")
+	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  over_2s  block_gap  refused  cores  messages/s   tx/s  bytes/tx  executions/tx")
 	for index, r := range results {
-		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %7.2f  %9.2f  %7d  %5.2f  %10.0f\n",
+		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %7.2f  %9.2f  %7d  %5.2f  %10.0f  %5.0f  %8.0f  %13.2f\n",
 			*firstSeed+uint64(index), r.BeforeP99.Seconds(), r.FaultP99.Seconds(), r.FaultMax.Seconds(), r.FaultRoundCount,
-			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.SlowDuration.Seconds(), r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate)
+			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.SlowDuration.Seconds(), r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate,
+			r.Goodput, r.BytesPerTransfer, r.ExecutionsPerTransfer)
 		if *hasTimeline {
 			fmt.Println(strings.Join(r.Timeline, "\n"))
 		}

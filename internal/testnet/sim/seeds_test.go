@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeedFlag = flag.Uint64("first-seed", 0, "first seed of each scenario")
+	seedCountFlag = flag.Uint64("seed-count", 4, "number of seeds of each scenario; the number of random schedules grows with it")
+	isReplay      = flag.Bool("replay", false, "run only -first-seed, and fail on a known failure too")
+	isTraced      = flag.Bool("trace-scenario", false, "print the trace and messages of each scenario")
+)
+
+const (
+	// addedSeedCount more seeds run while the share of a known failure is undecided, up to maxSeedCount in all.
+	addedSeedCount, maxSeedCount = 4, 64
+	// These bound the likelihood ratio of judgeShare. An unchanged share is reported as a regression in at
+	// most one run in regressedRatio. A share halfway to 100% is missed in at most one in 16, and 80% far less often.
+	unchangedRatio, regressedRatio = 1.0 / 16, 1e5
+	// A failure that was measured on most seeds counts as fixed after fixedSeedCount seeds without it.
+	fixedSeedCount = 20
+)
+
+func TestMain(m *testing.M) {
+	// Most scenarios have a heap of a few MB, which the default would collect constantly. A few have 1 GB.
+	debug.SetGCPercent(300)
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) << 30)
+	os.Exit(m.Run())
+}
+
+// knownFailure is an assertion of one scenario that fails on some or all seeds because of an open bug.
+type knownFailure struct {
+	// message is a part of the assertion's output.
+	message string
+	// failingCount of seedCount consecutive seeds failed when the share was measured.
+	failingCount, seedCount int
+}
+
+type shareVerdict int
+
+const (
+	shareUndecided shareVerdict = iota
+	shareUnchanged
+	shareRegressed
+	shareFixed
+)
+
+// judgeShare compares failingCount of seedCount with the measurement. A failure of most seeds must still occur.
+// For a rarer one, Wald's sequential probability ratio test decides between the measured share and one halfway to 100%.
+func (k knownFailure) judgeShare(failingCount, seedCount int) shareVerdict {
+	if 2*k.failingCount > k.seedCount {
+		switch {
+		case failingCount > 0:
+			return shareUnchanged
+		case seedCount >= fixedSeedCount:
+			return shareFixed
+		}
+		return shareUndecided
+	}
+	share := float64(k.failingCount+1) / float64(k.seedCount+2)
+	ratio := math.Exp2(float64(failingCount)*math.Log2((1+share)/2/share) - float64(seedCount-failingCount))
+	switch {
+	case ratio >= regressedRatio:
+		return shareRegressed
+	case ratio <= unchangedRatio || seedCount >= maxSeedCount:
+		return shareUnchanged
+	}
+	return shareUndecided
+}
+
+// seededTest is the run of one scenario on one seed. It records a known failure instead of failing.
+type seededTest struct {
+	*testing.T
+	seed          uint64
+	replayCommand string
+	known         []knownFailure
+	// hasOccurred is indexed like known.
+	hasOccurred []bool
+	simulations []*simulation
+}
+
+// Errorf implements require.TestingT.
+func (t *seededTest) Errorf(format string, arguments ...any) {
+	t.Helper()
+	output := fmt.Sprintf(format, arguments...)
+	index := slices.IndexFunc(t.known, func(k knownFailure) bool { return strings.Contains(output, k.message) })
+	if index < 0 {
+		t.T.Errorf("%s\nreplay: %s", output, t.replayCommand)
+		return
+	}
+	t.hasOccurred[index] = true
+}
+
+// FailNow implements require.TestingT. It returns after a known failure, which therefore hides no later assertion.
+func (t *seededTest) FailNow() {
+	if t.Failed() {
+		t.T.FailNow()
+	}
+}
+
+// newSimulation checks the safety properties when t ends, whatever the scenario asserts. No known failure excuses them.
+func (t *seededTest) newSimulation(seed uint64, plan plan) *simulation {
+	options := Options{Seed: seed}
+	if *isTraced {
+		options.Trace, options.TracesMessages = t.Output(), true
+	}
+	s := newSimulation(options, plan)
+	t.simulations = append(t.simulations, s)
+	return s
+}
+
+// finishRun is deferred. Unlike a function passed to Cleanup, it does not keep the simulations in memory.
+func (t *seededTest) finishRun() {
+	if cause := recover(); cause != nil {
+		t.T.Errorf("panic: %v\n%s\nreplay: %s", cause, debug.Stack(), t.replayCommand)
+	}
+	for _, s := range t.simulations {
+		if violation := s.safetyViolation; violation != nil {
+			t.T.Errorf("%s: %s\nreplay: %s", violation.Property, violation.Detail, t.replayCommand)
+		}
+	}
+}
+
+func (t *seededTest) requireNoViolation(result Result) {
+	t.Helper()
+	if violation := result.Violation; violation != nil {
+		require.Fail(t, fmt.Sprintf("violation of %s %s", violation.Property, violation.Detail))
+	}
+}
+
+// runCaseOnSeeds calls runOnSeeds in the subtest name.
+func runCaseOnSeeds(t *testing.T, name string, scenario func(*seededTest)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { runOnSeeds(t, scenario) })
+}
+
+// runOnSeeds runs scenario on consecutive seeds, in parallel. Every assertion must hold on
+// every seed, except those in knownFailures, whose share of failing seeds must not change much.
+func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
+	}
+	t.Parallel()
+	if *isReplay {
+		runSeedRange(t, *firstSeedFlag, 1, nil, scenario)
+		return
+	}
+	known := knownFailures[t.Name()]
+	failingSeeds, verdicts := make([][]uint64, len(known)), make([]shareVerdict, len(known))
+	var seedCount uint64
+	for count := *seedCountFlag; !t.Failed() && (seedCount == 0 || slices.Contains(verdicts, shareUndecided)); count = addedSeedCount {
+		added := runSeedRange(t, *firstSeedFlag+seedCount, count, known, scenario)
+		seedCount += count
+		for index, failure := range known {
+			failingSeeds[index] = append(failingSeeds[index], added[index]...)
+			verdicts[index] = failure.judgeShare(len(failingSeeds[index]), int(seedCount))
+		}
+	}
+	for index, failure := range known {
+		summary := fmt.Sprintf("known failure %q of %s occurs on %d of %d seeds %v, and was measured on %d of %d",
+			failure.message, t.Name(), len(failingSeeds[index]), seedCount, failingSeeds[index], failure.failingCount, failure.seedCount)
+		switch verdicts[index] {
+		case shareRegressed:
+			t.Errorf("%s: this is a regression; -replay -first-seed shows one", summary)
+		case shareFixed:
+			t.Errorf("%s: if the bug is fixed, remove it from knownFailures and from the known issues", summary)
+		default:
+			t.Log(summary)
+		}
+	}
+}
+
+// runSeedRange returns, for each of known, the seeds on which it occurred.
+func runSeedRange(t *testing.T, firstSeed, seedCount uint64, known []knownFailure, scenario func(*seededTest)) [][]uint64 {
+	t.Helper()
+	var mutex sync.Mutex
+	failingSeeds, name := make([][]uint64, len(known)), t.Name()
+	t.Run(fmt.Sprint("from_", firstSeed), func(t *testing.T) {
+		for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+			t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+				t.Parallel()
+				run := &seededTest{
+					T: t, seed: seed, known: known, hasOccurred: make([]bool, len(known)),
+					replayCommand: fmt.Sprintf("go test ./internal/testnet/sim -run '^%s$' -replay -first-seed %d -trace-scenario", name, seed),
+				}
+				defer run.finishRun()
+				scenario(run)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index, hasOccurred := range run.hasOccurred {
+					if hasOccurred {
+						failingSeeds[index] = append(failingSeeds[index], seed)
+					}
+				}
+			})
+		}
+	})
+	return failingSeeds
+}
+
+func TestShareVerdictsSeparateChanceFromChange(t *testing.T) {
+	const runCount = 2000
+	for _, test := range []struct {
+		measuredCount, actualPercent int
+		expected                     shareVerdict
+		minPercent                   float64
+	}{
+		{1, 2, shareUnchanged, 100}, {1, 8, shareUnchanged, 99.5}, {10, 25, shareUnchanged, 100}, {20, 50, shareUnchanged, 100},
+		{24, 45, shareUnchanged, 99.9}, {40, 100, shareUnchanged, 100}, {40, 0, shareFixed, 100},
+		{1, 55, shareRegressed, 93}, {1, 80, shareRegressed, 99.5}, {10, 80, shareRegressed, 99}, {20, 100, shareRegressed, 100},
+	} {
+		failure, r, matchCount := knownFailure{failingCount: test.measuredCount, seedCount: 40}, newRandom(0), 0
+		for range runCount {
+			verdict := shareUndecided
+			for failingCount, seedCount := 0, addedSeedCount; verdict == shareUndecided; seedCount += addedSeedCount {
+				for range addedSeedCount {
+					if r.drawBool(test.actualPercent) {
+						failingCount++
+					}
+				}
+				verdict = failure.judgeShare(failingCount, seedCount)
+			}
+			if verdict == test.expected {
+				matchCount++
+			}
+		}
+		require.GreaterOrEqual(t, 100*float64(matchCount)/runCount, test.minPercent, "%+v", test)
+	}
+}
