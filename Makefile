@@ -4,6 +4,8 @@ SHELL := bash
 
 FUZZ_TIME ?= 10s
 PACKAGES ?= ./...
+# "timed" or "untimed" limits test-unit and test-race to the packages with or without real timeouts.
+TEST_GROUP ?= all
 
 # Tools are built into .tools/ at a pinned version, apart from go.mod. The
 # version is part of the path, so changing it installs the tool again.
@@ -76,7 +78,7 @@ test-cometbft: bench-cometbft $(GOLANGCI_LINT) ## Lint and test the CometBFT ben
 
 .PHONY: test-unit
 test-unit: ## Run the Go tests that start no validator process
-	scripts/test_unit.sh "$(PACKAGES)"
+	scripts/test_unit.sh $(TEST_GROUP) "$(PACKAGES)"
 
 .PHONY: test-e2e
 test-e2e: ## Run the Go tests of validator processes under load and faults
@@ -94,7 +96,7 @@ test: test-typescript test-unit test-e2e ## Run every test
 
 .PHONY: test-race
 test-race: ## Run test-unit with the race detector and -short
-	scripts/test_unit.sh "$(PACKAGES)" -race -short
+	scripts/test_unit.sh $(TEST_GROUP) "$(PACKAGES)" -race -short
 
 .PHONY: vet
 vet: ## Run go vet

@@ -1,29 +1,65 @@
 #!/usr/bin/env bash
-# Usage: test_unit.sh "PACKAGE..." [GO_TEST_FLAG...]
-# Tests the given packages, except test/e2e.
+# Usage: test_unit.sh all|untimed|timed "PACKAGE..." [GO_TEST_FLAG...]
+# Tests the given packages, except test/e2e. The timed ones use sockets or processes with
+# real timeouts, so each runs on cores of its own. The untimed ones share all cores.
 set -euo pipefail
 
-read -ra patterns <<<"${1:?usage: test_unit.sh \"PACKAGE...\" [GO_TEST_FLAG...]}"
-shift
-packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' "${patterns[@]}")
+CORES_PER_TIMED_PACKAGE=4
 
-concurrent_packages=''
-isolated_packages=''
+usage='usage: test_unit.sh all|untimed|timed "PACKAGE..." [GO_TEST_FLAG...]'
+group=${1:-}
+[[ $group =~ ^(all|untimed|timed)$ ]] || { echo "$usage" >&2; exit 2; }
+read -ra patterns <<<"${2:?$usage}"
+shift 2
+# Some tests run the go command, whose inputs the test cache does not track.
+go_test=(go test -count=1 -timeout 30m "$@")
+
+packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' "${patterns[@]}")
+untimed_packages=()
+timed_packages=()
 for package in $packages; do
 	case $package in
 	*/test/e2e) ;;
-	# These use sockets or processes with real timeouts, so each has the cores to itself.
-	*/client | */cmd/nerova | */examples/* | */internal/network/discovery | */internal/network/transport | \
+	*/client | */client/* | */cmd/nerova | */examples/* | */internal/network/discovery | */internal/network/transport | \
 		*/internal/node | */internal/node/* | */internal/payments/* | */internal/testnet/devnet* | */test/releases)
-		isolated_packages+=" $package"
+		timed_packages+=("$package")
 		;;
-	*) concurrent_packages+=" $package" ;;
+	*) untimed_packages+=("$package") ;;
 	esac
 done
 
+# Usage: run_worker [COMMAND_PREFIX...]
+# Tests each timed package that no other worker has claimed.
+run_worker() {
+	local index status=0
+	for index in "${!timed_packages[@]}"; do
+		mkdir "$claim_directory/$index" 2>/dev/null || continue
+		"$@" "${go_test[@]}" "${timed_packages[index]}" || status=1
+	done
+	return "$status"
+}
+
+run_timed_packages() {
+	local cores process_id process_ids=() status=0
+	claim_directory=$(mktemp -d)
+	trap 'rm -rf "$claim_directory"' EXIT
+	for cores in $("$(dirname "${BASH_SOURCE[0]}")/list_cores.sh" | xargs -n "$CORES_PER_TIMED_PACKAGE" |
+		awk -v count="$CORES_PER_TIMED_PACKAGE" 'NF == count' | tr ' ' ,); do
+		run_worker taskset -c "$cores" &
+		process_ids+=($!)
+	done
+	((${#process_ids[@]} > 0)) || run_worker || status=1
+	for process_id in ${process_ids[@]+"${process_ids[@]}"}; do
+		wait "$process_id" || status=1
+	done
+	return "$status"
+}
+
 exit_code=0
-for group in "$concurrent_packages" $isolated_packages; do
-	# Some tests run the go command, whose inputs the test cache does not track.
-	[[ -z $group ]] || xargs go test -count=1 -timeout 30m "$@" <<<"$group" || exit_code=1
-done
+if [[ $group != timed ]] && ((${#untimed_packages[@]} > 0)); then
+	"${go_test[@]}" "${untimed_packages[@]}" || exit_code=1
+fi
+if [[ $group != untimed ]] && ((${#timed_packages[@]} > 0)); then
+	run_timed_packages || exit_code=1
+fi
 exit "$exit_code"

@@ -14,6 +14,7 @@ import (
 )
 
 func TestEveryActionUnderLoad(t *testing.T) {
+	t.Parallel()
 	plan := newFastScenario(7, oldestRelease,
 		newEvent(500, scenario.SaveDisk, 0, 1),
 		newEvent(1000, scenario.Kill, 2), newEvent(3000, scenario.Start, 2),
@@ -40,6 +41,7 @@ func TestEveryActionUnderLoad(t *testing.T) {
 
 // A fault that had no effect would let every fault test pass.
 func TestFaultsTakeEffect(t *testing.T) {
+	t.Parallel()
 	const target = 3
 	network, _ := startNetwork(t, newFastScenario(4, latestRelease, newEvent(0, scenario.Partition, target)))
 	home := devnet.GetHomeDirectory(network.Directory, target)
@@ -97,6 +99,7 @@ func TestCutOfEveryPathStopsBlocksWithoutAViolation(t *testing.T) {
 }
 
 func TestCrashOfANamedBinaryFailsTheRun(t *testing.T) {
+	t.Parallel()
 	upgrade := newUpgrade(0, latestRelease, 1)
 	upgrade.Binary = writeLines(t, "#!/bin/sh", `echo "$MARKER"; exit 7`)
 	require.NoError(t, os.Chmod(upgrade.Binary, 0o700))

@@ -84,6 +84,7 @@ func submitForRefusal(t *testing.T, endpoint string, encoded []byte) protocol.Re
 }
 
 func TestEveryReleaseRefusesBadInputWithItsCode(t *testing.T) {
+	t.Parallel()
 	network, connection := startNetwork(t, replaceRefusedReleases(t, newFastScenario(latestRelease+2, 1)))
 	for release := 2; release <= latestRelease; release++ {
 		require.NoError(t, network.ApplyEvent(newUpgrade(0, release, release)))

@@ -41,6 +41,7 @@ func newMonitoredScenario(initialRelease int) *scenario.Scenario {
 }
 
 func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
+	t.Parallel()
 	network, connection := startNetwork(t, newMonitoredScenario(previousRelease))
 	page := browsertest.OpenPage(t, network.ListEndpoints()[0])
 	page.WaitForText("#validator-legend", "4 voting")
@@ -151,6 +152,7 @@ func listMetricNames(text string) (names []string) {
 }
 
 func TestMetricsAndProbesReportTrafficAndALostQuorum(t *testing.T) {
+	t.Parallel()
 	network, connection := startNetwork(t, newMonitoredScenario(1))
 	endpoint := network.ListEndpoints()[0]
 	_, err := submitMonitoredOperation(t, connection, monitoredTransfer)

@@ -1,8 +1,8 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
-	"os/exec"
 	"sync"
 	"testing"
 
@@ -66,7 +66,7 @@ func prepareFaultyBuild(t *testing.T) {
 
 // buildFaultyRelease puts the binary of every fault into releaseDirectory.
 var buildFaultyRelease = sync.OnceValue(func() error {
-	command := exec.Command("go", append([]string{"run", "-C", "../..", "./test/e2e/faultybuild", releaseDirectory}, faults...)...)
+	command := newBuildCommand(context.Background(), append([]string{"go", "run", "-C", "../..", "./test/e2e/faultybuild", releaseDirectory}, faults...)...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}

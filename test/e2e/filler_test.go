@@ -15,6 +15,7 @@ import (
 )
 
 func TestRunWithFillerComparesWholeStateAndTimesRestarts(t *testing.T) {
+	t.Parallel()
 	plan, target := newFastScenario(4, latestRelease), scenario.Target{Validators: []int{0}}
 	plan.Events = []scenario.Event{
 		{AtMs: 1000, Action: scenario.Kill, Target: target},

@@ -23,6 +23,7 @@ const fleetSetUpTime = 10 * time.Second
 // Each machine is a runner with its own loopback address. Machine 2 loses its
 // runner and validators during the run, as in a power loss, and resumes.
 func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
+	t.Parallel()
 	directory := prepareDirectory(t)
 	var hosts []string
 	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(250))

@@ -9,6 +9,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -60,6 +61,12 @@ var buildReleases = sync.OnceValue(func() error {
 	}
 	return nil
 })
+
+// newBuildCommand runs a compiler at the lowest priority, because the validators of
+// concurrent tests are held to the 5 s bound on block gaps.
+func newBuildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "nice", append([]string{"-n", "19"}, arguments...)...)
+}
 
 // prepareDirectory builds the releases and returns a directory that is kept,
 // with the nodes' logs, if the test fails.

@@ -18,7 +18,7 @@ import (
 // runInstallScript runs script in directory, with arguments as $1 and so on, and returns its output.
 func runInstallScript(t *testing.T, directory, script string, arguments ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "bash", append([]string{"-euc", script, "bash"}, arguments...)...)
+	command := newBuildCommand(t.Context(), append([]string{"bash", "-euc", script, "bash"}, arguments...)...)
 	command.Dir, command.Stderr = directory, t.Output()
 	output, err := command.Output()
 	require.NoError(t, err, "%s\n%s", script, output)
@@ -27,6 +27,7 @@ func runInstallScript(t *testing.T, directory, script string, arguments ...strin
 
 // TestInstallation uses clones, so it tests the last commit and not the working tree.
 func TestInstallation(t *testing.T) {
+	t.Parallel()
 	repository, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	if _, err := os.Stat(filepath.Join(repository, ".git")); err != nil || testing.Short() {

@@ -95,6 +95,7 @@ func (p *payer) getUnits(address protocol.Address, asset protocol.AssetID) strin
 }
 
 func TestPaymentsManual(t *testing.T) {
+	t.Parallel()
 	p := startPayer(t, latestRelease)
 	output := p.requireExitCode(0, extractShellBlocks(t, "payments.md"))
 	t.Log(output)

@@ -118,6 +118,7 @@ func (n *agedNetwork) forgeBlocks(key *protocol.PrivateKey, others ...protocol.V
 }
 
 func TestReplayCompletesDespiteFaultyPeers(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, testAccounts, newEvent(0, scenario.Partition, returning))
 	retiredKey := devnet.DeriveValidatorKey(network.GetSpecification().Seed, 4)
 	network.returnThroughFaultyPeers(map[string]replyFault{
@@ -136,6 +137,7 @@ func TestReplayCompletesDespiteFaultyPeers(t *testing.T) {
 }
 
 func TestSnapshotCompletesDespiteFaultyPeers(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, manyBalances, newEvent(0, scenario.Partition, returning))
 	network.editConfig(returning, forceSnapshot)
 	network.applyAction(scenario.WipeDisk, returning)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestValidatorReplaysBothActivationsAndSetChanges(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
 	network.startUnderLoad()
 	startWithCheckpoint := func(height uint64) {
@@ -37,6 +38,7 @@ func TestValidatorReplaysBothActivationsAndSetChanges(t *testing.T) {
 }
 
 func TestEveryValidatorIsWipedAndLoadsSnapshotInTurn(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
 	network.startUnderLoad()
 	network.applyAction(scenario.Start, returning)
@@ -76,6 +78,7 @@ func (n *agedNetwork) signPayment(nonce uint64) *protocol.Transaction {
 var manyBalances = loadgen.TraceHeader{Accounts: 1000, Assets: 200, InitialBalance: testAccounts.InitialBalance}
 
 func TestSnapshotSurvivesKillInEachStage(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, manyBalances)
 	network.editConfig(returning, forceSnapshot)
 	network.applyAction(scenario.WipeDisk, returning)
@@ -97,6 +100,7 @@ func listBlockFiles(t *testing.T, directory string) []string {
 }
 
 func TestPruningFreesSpaceAndReturningValidatorLoadsSnapshot(t *testing.T) {
+	t.Parallel()
 	network, unprunedHome := createAgedNetwork(t, testAccounts), t.TempDir()
 	require.NoError(t, os.CopyFS(config.BlocksDirectory(unprunedHome), os.DirFS(config.BlocksDirectory(network.getHome(1)))))
 	firstName := filepath.Base(listBlockFiles(t, config.BlocksDirectory(unprunedHome))[0])
@@ -137,6 +141,7 @@ func TestPruningFreesSpaceAndReturningValidatorLoadsSnapshot(t *testing.T) {
 }
 
 func TestLaggingValidatorWithFullPoolCatchesUp(t *testing.T) {
+	t.Parallel()
 	const pendingCount = 5000
 	network := createAgedNetwork(t, testAccounts, newEvent(0, scenario.Partition, returning))
 	payments := make([]*protocol.Transaction, pendingCount)

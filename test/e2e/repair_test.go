@@ -36,6 +36,7 @@ func requireVerifiedByOldestRelease(t *testing.T, home string) {
 }
 
 func TestDamagedStateIsRepairedUnattended(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, manyBalances)
 	network.startUnderLoad()
 	network.applyAction(scenario.Start, returning)
@@ -173,6 +174,7 @@ func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {
 }
 
 func TestRepairCommandEndsDivergence(t *testing.T) {
+	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
 	network.startUnderLoad()
 	// A socket address cannot hold this path.
@@ -197,6 +199,7 @@ func TestRepairCommandEndsDivergence(t *testing.T) {
 }
 
 func TestBackupOfRunningNodeRestoresAnotherNode(t *testing.T) {
+	t.Parallel()
 	network, backup := createAgedNetwork(t, testAccounts), t.TempDir()
 	network.startUnderLoad()
 	requireFailure := func(expected string, arguments ...string) {

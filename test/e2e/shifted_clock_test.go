@@ -29,7 +29,7 @@ func buildWithShiftedClock(t *testing.T, outputPath string, offset time.Duration
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(shiftedPath, []byte(shifted), 0o600))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlayPath,
+	output, err := newBuildCommand(t.Context(), "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlayPath,
 		fmt.Sprintf("-ldflags=-X=time.offsetSeconds=%d", offset/time.Second), "-o", outputPath, "../../cmd/nerova").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

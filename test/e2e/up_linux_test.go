@@ -52,6 +52,7 @@ func (up *runningDevnet) requireTransfer(t *testing.T) {
 }
 
 func TestUpPrintsAWorkingTransferAndLeavesNoProcess(t *testing.T) {
+	t.Parallel()
 	directory := prepareDirectory(t)
 	up := startDevnetUp(t, directory, "--validators", "2", "--block-interval-ms", "250")
 	up.requireTransfer(t)
@@ -71,6 +72,7 @@ func TestUpPrintsAWorkingTransferAndLeavesNoProcess(t *testing.T) {
 }
 
 func TestUpRestartsEachValidatorOnItsLastRelease(t *testing.T) {
+	t.Parallel()
 	result := runScenario(t, newFastScenario(4, previousRelease, newUpgrade(0, latestRelease, 1)), writeTrace(t, newWorkload(4, 1000, 50)))
 	first := startDevnetUp(t, result.directory)
 	require.NoError(t, first.command.Process.Signal(os.Interrupt))

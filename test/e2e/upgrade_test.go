@@ -12,6 +12,7 @@ import (
 )
 
 func TestRollingUpgradeSettlesEveryKindOfLine(t *testing.T) {
+	t.Parallel()
 	plan := newFastScenario(4, 2)
 	require.NoError(t, plan.AddRollingUpgrade((latestRelease-2)*12*time.Second, 1))
 	workload := newWorkload(4, (latestRelease-2)*12_000+4000, 300)
@@ -50,6 +51,7 @@ func requireLineClasses(t *testing.T, history []loadgen.HistoryRecord, expectedC
 }
 
 func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
+	t.Parallel()
 	const transactionsPerBlock, blockCount, loadStartMs = 3000, 10, 6000
 	plan := replaceRefusedReleases(t, scenario.New(5, 2))
 	plan.ActivationDelay = fastActivationDelay
