@@ -21,7 +21,7 @@ func TestOverrideKeepsAMarkThatProvesMissingBlocks(t *testing.T) {
 	require.NoError(t, err)
 	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), config.Default().SigningMarkPath(home), key, document.Hash())
 	require.NoError(t, err)
-	_, err = opened.Sign(protocol.Ballot{Version: 1, Height: 3, Type: protocol.VoteTimeout}, nil)
+	_, err = opened.Execute(signer.Request{Ballots: []protocol.Ballot{{Version: 1, Height: 3, Type: protocol.VoteTimeout}}})
 	require.NoError(t, err)
 	require.NoError(t, opened.Close())
 	require.NoError(t, os.RemoveAll(config.SignerDirectory(home)))

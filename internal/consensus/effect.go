@@ -3,7 +3,7 @@ package consensus
 import "nerova.example/ledger/protocol"
 
 // CastVote asks the caller to sign Ballot durably, send the vote to every
-// validator and pass it to AddVote.
+// validator and pass it to AddVote. Any other events may precede that.
 type CastVote struct {
 	Ballot protocol.Ballot
 	// Lock is set for a precommit, and must be durable before the vote is sent.

@@ -18,6 +18,17 @@ type tallyKey struct {
 	voteType protocol.VoteType
 }
 
+// blockLock is the prevote ballot of the last precommit.
+type blockLock struct {
+	protocol.Ballot
+	// certificate is nil from LockAhead until it has been formed or added.
+	certificate *protocol.VerifiedCertificate
+}
+
+func newBlockLock(certificate *protocol.VerifiedCertificate) *blockLock {
+	return &blockLock{Ballot: certificate.Ballot(), certificate: certificate}
+}
+
 // Machine is the state of one validator at one height. Until StartVoting it
 // only observes: it follows rounds and certificates and casts no vote.
 type Machine struct {
@@ -34,7 +45,7 @@ type Machine struct {
 	endorsed     []protocol.Hash
 	isValid      map[protocol.Hash]bool
 
-	lock    *protocol.VerifiedCertificate
+	lock    *blockLock
 	highest *protocol.VerifiedCertificate
 	commit  *protocol.VerifiedCertificate
 	// certifiedRound is the highest round of a prevote certificate, by block.
@@ -70,34 +81,33 @@ func (m *Machine) NextEffect() (effect.Effect, bool) {
 	return oldest, true
 }
 
-// PredictLock returns the lock of the precommit that NextEffect would return after AddVote of prevote,
-// which this machine has cast, or nil. It changes nothing. If the lock needs that vote, the signature
-// at selfIndex is zero.
-func (m *Machine) PredictLock(prevote protocol.Ballot, selfIndex uint16) *protocol.Certificate {
-	if prevote.Type != protocol.VotePrevote {
-		return nil
-	}
-	if len(m.effects) > 0 {
-		if cast, _ := m.effects[0].(CastVote); cast.Lock != nil && cast.Lock.Ballot() == prevote {
-			return new(cast.Lock.Certificate())
-		}
-		return nil
-	}
-	if prevote.Round != m.round || !m.canPrevote(prevote.BlockHash) || !m.canPrecommit() {
+// LockAhead applies R3 early if prevote, the last vote that this machine has cast, will complete a certificate once it is
+// signed. It returns that certificate, with a zero signature at selfIndex, or nil. The caller must sign the precommit
+// atomically with prevote: it counts as cast, and no CastVote follows.
+//
+// The machine locks now, and not when the signed prevote returns, because it may time out and vote in later rounds
+// meanwhile. Those votes must respect a precommit that is in the signing record, which a restart would send.
+func (m *Machine) LockAhead(prevote protocol.Ballot, selfIndex uint16) *protocol.Certificate {
+	isLastCast := prevote.Type == protocol.VotePrevote && m.isForHeight(prevote) && prevote.Round == m.round && m.step == protocol.VotePrevote
+	if !isLastCast || !m.canPrevote(prevote.BlockHash) || !m.canPrecommit() || slices.Contains(m.discarded, prevote.BlockHash) {
 		return nil
 	}
 	tally := m.tallies[tallyKey{prevote.Round, prevote.Type}]
 	if tally == nil {
 		tally = newVoteTally(m.validators)
 	}
-	return tally.predictCertificate(prevote, selfIndex)
+	certificate := tally.predictCertificate(prevote, selfIndex)
+	if certificate != nil {
+		m.step, m.lock = protocol.VotePrecommit, &blockLock{Ballot: prevote}
+	}
+	return certificate
 }
 
 // StartVoting resumes from the signing record: last is the latest ballot signed
 // at this height and lock is the recorded lock. Both are nil if there is none.
 func (m *Machine) StartVoting(last *protocol.Ballot, lock *protocol.VerifiedCertificate) {
 	if lock != nil {
-		m.lock = lock
+		m.lock = newBlockLock(lock)
 		m.recordCertificate(lock)
 	}
 	if last != nil {
@@ -162,13 +172,13 @@ func (m *Machine) MarkValid(blockHash protocol.Hash) {
 // Its prevote certificates, and a lock on it, are ignored from now on. They exist only after a fork.
 func (m *Machine) DiscardBlock(blockHash protocol.Hash) {
 	m.discarded = append(m.discarded, blockHash)
-	if m.lock != nil && m.lock.Ballot().BlockHash == blockHash {
+	if m.lock != nil && m.lock.BlockHash == blockHash {
 		m.lock = nil
 	}
 	// The peers resend any other certificate, which is applied only if it is unknown.
 	clear(m.certifiedRound)
-	if m.highest = nil; m.lock != nil {
-		m.recordCertificate(m.lock)
+	if m.highest = nil; m.lock != nil && m.lock.certificate != nil {
+		m.recordCertificate(m.lock.certificate)
 	}
 	m.applyVotingRules()
 }
@@ -198,6 +208,11 @@ func (m *Machine) SkipNextRound() {
 
 func (m *Machine) canTimeOut() bool {
 	return m.isVoting && m.commit == nil && m.step < protocol.VoteTimeout
+}
+
+// LacksLockCertificate reports whether the certificate that LockAhead predicted is still unknown.
+func (m *Machine) LacksLockCertificate(prevote protocol.Ballot) bool {
+	return m.lock != nil && m.lock.Ballot == prevote && m.lock.certificate == nil
 }
 
 // Round returns the current round.
@@ -274,6 +289,9 @@ func (m *Machine) recordCertificate(certificate *protocol.VerifiedCertificate) {
 	if slices.Contains(m.discarded, ballot.BlockHash) {
 		return
 	}
+	if m.lock != nil && m.lock.Ballot == ballot {
+		m.lock.certificate = certificate
+	}
 	m.certifiedRound[ballot.BlockHash] = max(m.certifiedRound[ballot.BlockHash], ballot.Round)
 	if m.highest == nil || ballot.Round > m.highest.Ballot().Round {
 		m.highest = certificate
@@ -322,8 +340,8 @@ func (m *Machine) applyVotingRules() {
 		m.castVote(protocol.VotePrevote, choices[index], nil)
 	}
 	if isRoundCertified && m.canPrecommit() { // R3
-		m.lock = m.highest
-		m.castVote(protocol.VotePrecommit, choices[index], m.lock)
+		m.lock = newBlockLock(m.highest)
+		m.castVote(protocol.VotePrecommit, choices[index], m.highest)
 	}
 }
 
@@ -332,7 +350,7 @@ func (m *Machine) canPrevote(blockHash protocol.Hash) bool {
 		return false
 	}
 	// R2
-	return m.lock == nil || m.lock.Ballot().BlockHash == blockHash || m.certifiedRound[blockHash] > m.lock.Ballot().Round
+	return m.lock == nil || m.lock.BlockHash == blockHash || m.certifiedRound[blockHash] > m.lock.Round
 }
 
 func (m *Machine) canPrecommit() bool { return m.commit == nil && m.step < protocol.VotePrecommit }

@@ -209,19 +209,20 @@ func TestVotesUnderAnotherVersionOrHeightAreIgnored(t *testing.T) {
 	f.requireEffects()
 }
 
-func TestPredictLockAgreesWithTheNextEffect(t *testing.T) {
+func TestLockAheadPredictsTheCertificateThatThePrevoteCompletes(t *testing.T) {
 	prevote := newBallot(protocol.VotePrevote, 0, blockA)
 	for name, test := range map[string]struct {
-		ownPower   uint64
-		prevoters  []uint16
-		isDecided  bool
-		expectLock bool
+		ownPower                     uint64
+		prevoters                    []uint16
+		isDecided, hasTimedOut       bool
+		expectsLock, expectsCastVote bool
 	}{
 		"below the quorum":  {ownPower: 1, prevoters: []uint16{1}},
-		"completes quorum":  {ownPower: 1, prevoters: []uint16{3, 1}, expectLock: true},
-		"already certified": {ownPower: 1, prevoters: []uint16{1, 2, 3}, expectLock: true},
+		"completes quorum":  {ownPower: 1, prevoters: []uint16{3, 1}, expectsLock: true},
+		"already certified": {ownPower: 1, prevoters: []uint16{1, 2, 3}, expectsCastVote: true},
 		"already decided":   {ownPower: 1, prevoters: []uint16{1, 2}, isDecided: true},
-		"quorum of one":     {ownPower: 7, expectLock: true},
+		"already timed out": {ownPower: 1, prevoters: []uint16{1, 2}, hasTimedOut: true, expectsCastVote: true},
+		"quorum of one":     {ownPower: 7, expectsLock: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newVoter(t, test.ownPower, 1, 1, 1)
@@ -233,22 +234,38 @@ func TestPredictLockAgreesWithTheNextEffect(t *testing.T) {
 			f.Endorse(blockA)
 			first, _ := f.NextEffect()
 			require.Equal(t, consensus.CastVote{Ballot: prevote}, first)
+			if test.hasTimedOut {
+				f.TimeOut()
+			}
 
-			predicted := f.PredictLock(prevote, 0)
+			predicted := f.LockAhead(prevote, 0)
+			require.Equal(t, test.expectsLock, predicted != nil)
+			require.Equal(t, test.expectsLock, f.LacksLockCertificate(prevote))
 			require.NotContains(t, f.ListPrevoters(0, blockA), 0)
 			ownVote := f.signVotes(prevote, 0)[0]
 			f.AddVote(ownVote)
-			next, hasNext := f.NextEffect()
-			require.Equal(t, test.expectLock, hasNext)
-			require.Equal(t, test.expectLock, predicted != nil)
-			if precommit, isVote := next.(consensus.CastVote); isVote {
-				if own := &predicted.Signatures[0]; own.ValidatorIndex == 0 {
-					own.Signature = ownVote.Vote().Signature
-				}
-				require.Equal(t, precommit.Lock.Certificate(), *predicted)
+			_, hasNext := f.NextEffect()
+			require.Equal(t, test.expectsCastVote, hasNext)
+			require.False(t, f.LacksLockCertificate(prevote))
+			if test.expectsLock {
+				predicted.Signatures[0].Signature = ownVote.Vote().Signature
+				require.Equal(t, f.HighestCertificate().Certificate(), *predicted)
 			}
 		})
 	}
+}
+
+func TestLockAheadBindsLaterRoundsBeforeThePrevoteIsSigned(t *testing.T) {
+	f, prevote := newVoter(t, 1, 1, 1, 1), newBallot(protocol.VotePrevote, 0, blockA)
+	f.addVotes(prevote, 1, 2)
+	f.Endorse(blockA)
+	f.NextEffect()
+	require.NotNil(t, f.LockAhead(prevote, 0))
+	f.addTimeouts(0, 1, 2, 3)
+	f.Endorse(blockB)
+	f.requireEffects("timeout 0", "enter 1")
+	f.Endorse(blockA)
+	f.requireEffects("prevote 1 A")
 }
 
 func TestDiscardedBlockReleasesOnlyItsOwnLock(t *testing.T) {

@@ -25,15 +25,17 @@ type eventLoop struct {
 	startedAt          time.Time
 	timer              *time.Timer
 	urgent, sync, bulk chan func()
-	workers            sync.WaitGroup
-	lifetime           context.Context
+	// signed holds the signer's reply. It precedes all other events, because the peers wait for this node's vote.
+	signed   chan func()
+	workers  sync.WaitGroup
+	lifetime context.Context
 	// stop ends run with the given error.
 	stop context.CancelCauseFunc
 }
 
 func newEventLoop() *eventLoop {
 	loop := &eventLoop{
-		startedAt: time.Now(), timer: time.NewTimer(0),
+		startedAt: time.Now(), timer: time.NewTimer(0), signed: make(chan func(), 1),
 		urgent: make(chan func(), urgentQueueLength), sync: make(chan func(), syncQueueLength), bulk: make(chan func(), bulkQueueLength),
 	}
 	loop.lifetime, loop.stop = context.WithCancelCause(context.Background())
@@ -44,14 +46,16 @@ func (l *eventLoop) run(handleTimer func()) error {
 	handleTimer()
 	for l.lifetime.Err() == nil {
 		select {
-		case event := <-l.urgent:
+		case event := <-l.signed:
 			event()
+		case event := <-l.urgent:
+			l.runAfterSigned(event)
 		case event := <-l.sync:
 			l.runAfterUrgent(event)
 		case event := <-l.bulk:
 			l.runAfterUrgent(event)
 		case <-l.timer.C:
-			handleTimer()
+			l.runAfterSigned(handleTimer)
 		case <-l.lifetime.Done():
 		}
 	}
@@ -63,7 +67,14 @@ func (l *eventLoop) run(handleTimer func()) error {
 
 func (l *eventLoop) runAfterUrgent(event func()) {
 	for range len(l.urgent) {
-		(<-l.urgent)()
+		l.runAfterSigned(<-l.urgent)
+	}
+	l.runAfterSigned(event)
+}
+
+func (l *eventLoop) runAfterSigned(event func()) {
+	if len(l.signed) > 0 {
+		(<-l.signed)()
 	}
 	event()
 }

@@ -16,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
@@ -24,7 +25,6 @@ import (
 
 const (
 	catchUpSampleInterval = 500 * time.Millisecond
-	markSyncInterval      = time.Second
 	progressLogInterval   = 10 * time.Second
 )
 
@@ -61,13 +61,12 @@ func (n *Node) startMaintenance() {
 	progressLog := rate.Sometimes{Interval: progressLogInterval}
 	n.loop.workers.Go(func() { n.snapshots.Run(n.loop.lifetime) })
 	n.loop.workers.Go(n.expirePinnedState)
-	n.repeatUntilStopped(markSyncInterval, func() {
-		if err := n.storage.signer.SyncMark(); err != nil {
-			n.logger.Error("cannot sync the high-water mark of the signing record", "error", err)
-		}
+	n.repeatUntilStopped(signer.MaintenanceInterval, func() {
 		// A read error on a third of the power would otherwise outlast its cause, because no quorum could fence them.
-		if n.storage.signer.IsRecordReadableAgain() {
+		if err := n.storage.signer.Maintain(); errors.Is(err, signer.ErrReadableAgain) || n.storage.bodies.IsReadableAgain() {
 			n.loop.stop(errRecordReadable)
+		} else if err != nil {
+			n.logger.Error("cannot maintain the signing record", "error", err)
 		}
 	})
 	n.repeatUntilStopped(time.Second, n.stopForStateDamage)

@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
@@ -92,13 +93,13 @@ func Open(options Options) (*Node, error) {
 	n.network = newNetwork(options, document, n.loop)
 	n.health.recordDecision(n.chain.Head().Header.Height)
 	n.replica, err = replica.New(replica.Config{
-		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
+		Key: key, Chain: n.chain, SignerState: storage.signer.GetState(), Bodies: storage.bodies, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints, Boot: readBoot(n.loop.Now()),
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log),
-	}, environment{n.loop, n.network}, observer{n})
+	}, environment{n.loop, n.network, storage.signer}, observer{n})
 	if err == nil {
 		err = n.openMaintenance(key.PublicKey())
 	}
@@ -147,4 +148,12 @@ func (n *Node) Close() error {
 type environment struct {
 	*eventLoop
 	*network
+	signer signer.Service
+}
+
+func (e environment) CallSigner(request signer.Request, done func(signer.Reply, error)) {
+	e.workers.Go(func() {
+		reply, err := e.signer.Execute(request)
+		e.post(e.signed, func() { done(reply, err) })
+	})
 }

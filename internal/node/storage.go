@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/config"
@@ -15,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/bodies"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
@@ -29,6 +29,7 @@ var errOpen = errors.New("open")
 type storage struct {
 	chain   *chain.Chain
 	signer  *signer.Signer
+	bodies  *bodies.Store
 	log     *blocklog.Log
 	state   *state.Store
 	closers []io.Closer
@@ -45,6 +46,9 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
 	checkpoint, startedAt := document.Checkpoint(), time.Now()
 	if err := s.openSigner(vfs.OS, options, checkpoint, key); err != nil {
+		return err
+	}
+	if err := s.openBodies(options); err != nil {
 		return err
 	}
 	reportsErr := checkReports(options, document.Hash())
@@ -95,21 +99,23 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 }
 
 func (s *storage) openSigner(fs vfs.FS, options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
-	markPath := options.Config.SigningMarkPath(options.Home)
-	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // systemd sets it to the unit's list.
-	s.signer, err = signer.OpenWithRuntimeDirectory(fs, config.SignerDirectory(options.Home), markPath, runtimeDirectory, key, genesis.Header.ComputeHash())
+	s.signer, err = signer.OpenForVoting(fs, config.SignerDirectory(options.Home), options.Config.SigningMarkPath(options.Home), key, genesis.Header.ComputeHash())
 	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.signer)
-	if err := s.signer.MarkAccessError(); err != nil {
-		options.Logger.Warn("the high-water mark is not writable, so a restored volume image is not detected; set signing_mark", "error", err)
+	s.signer.LogFindings(options.Logger)
+	return nil
+}
+
+// openBodies relies on the signer's lock of their directory.
+func (s *storage) openBodies(options Options) (err error) {
+	if s.bodies, err = bodies.Open(vfs.OS, config.SignerDirectory(options.Home), s.signer.Record().GetLastBallot().Height); err != nil {
+		return err
 	}
-	if paths := s.signer.ListUnreadableBodies(); len(paths) > 0 {
+	s.closers = append(s.closers, s.bodies)
+	if paths := s.bodies.ListUnreadablePaths(); len(paths) > 0 {
 		options.Logger.Error("cannot read saved block bodies; the read is retried until their height commits", "paths", paths)
-	}
-	if defect := s.signer.Defect(); defect != nil {
-		options.Logger.Error("the signing record may lack votes, so a validator signs nothing before a fence", "error", defect)
 	}
 	return nil
 }

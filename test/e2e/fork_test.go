@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/checker"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -33,7 +34,8 @@ func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
 	n.applyAction(scenario.RestoreDisk, 0, 1, 2)
 	for index := range 3 {
 		opened := openSigner(t, n.getHome(index))
-		require.NoError(t, errors.Join(opened.SetFence(0), opened.Close()))
+		_, err := opened.Execute(signer.Request{Fence: new(uint64(0))})
+		require.NoError(t, errors.Join(err, opened.Close()))
 	}
 	return n, latestHeight
 }

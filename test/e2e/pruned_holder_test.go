@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -98,7 +99,7 @@ func TestRestoredValidatorWaitsForAStoppedHolderOfItsBlocks(t *testing.T) {
 	const lastVoteHeight, message = 100, "the validator has not waited for the holder"
 	network := startValidatorsAheadOfAnOldBackup(t, true)
 	opened := openSigner(t, network.getHome(returning))
-	_, err := opened.Sign(protocol.Ballot{Version: 1, Height: lastVoteHeight, Type: protocol.VotePrevote, BlockHash: protocol.Hash{1}}, nil)
+	_, err := opened.Execute(signer.Request{Ballots: []protocol.Ballot{{Version: 1, Height: lastVoteHeight, Type: protocol.VotePrevote, BlockHash: protocol.Hash{1}}}})
 	require.NoError(t, errors.Join(err, opened.Close()))
 	network.applyAction(scenario.Start, returning)
 	knownissue.ExpectFailure(t, message, func(check require.TestingT) {

@@ -124,8 +124,8 @@ func TestStoredSigningRecordHoldsTheLastVote(t *testing.T) {
 		ballot := ballots[len(ballots)-1]
 		require.GreaterOrEqual(t, ballot.Height, home.expected.Height)
 
-		require.True(t, opened.Covers(ballot))
+		require.True(t, opened.Record().Covers(ballot))
 		ballot.BlockHash[0]++
-		require.False(t, opened.Covers(ballot))
+		require.False(t, opened.Record().Covers(ballot))
 	})
 }

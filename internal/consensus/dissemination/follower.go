@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -63,19 +64,34 @@ func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.Hinted
 	f.adoptingUnits[sender] += units
 	var admissions []rules.Admission
 	var invalidIndexes []int
-	return effect.List{effect.Run{Name: "verify adopted transactions", Work: func() (err error) {
+	verify := effect.Run{Name: "verify adopted transactions", Work: func() (err error) {
 		invalidIndexes = f.config.Verifier.FindInvalid(transactions, hints)
 		latest, view := f.config.Chain.AcquireView()
 		defer view.Release()
 		admissions, err = f.config.Chain.Registry().Admit(latest.System, view, transactions)
 		return err
-	}, Done: func(time.Duration) effect.List {
+	}}
+	return f.findCommitted(verify, transactions, func(committedIndexes []int) {
 		f.adoptingUnits[sender] -= units
-		committedIndexes, err := f.config.Chain.Log().FindExecuted(transactions, math.MaxUint64)
-		if err != nil {
-			return effect.List{effect.Fail{Err: err}}
-		}
 		f.addToPool(sender, batch, admissions, slices.Concat(invalidIndexes, committedIndexes))
+	})
+}
+
+// findCommitted extends task with a search of the block log for transactions, and passes the result to done. It searches
+// again if a height ends meanwhile: the search may have missed that block, which has already been removed from the pool.
+func (f *Forwarder) findCommitted(task effect.Run, transactions protocol.Transactions, done func(committedIndexes []int)) effect.List {
+	height := f.height
+	var committedIndexes []int
+	return effect.List{effect.Run{Name: task.Name, Work: func() (err error) {
+		if err = task.Work(); err == nil {
+			committedIndexes, err = f.config.Chain.Log().FindExecuted(transactions, math.MaxUint64)
+		}
+		return err
+	}, Done: func(time.Duration) effect.List {
+		if f.height != height {
+			return f.findCommitted(effect.Run{Name: "find committed transactions", Work: func() error { return nil }}, transactions, done)
+		}
+		done(committedIndexes)
 		return nil
 	}}}
 }

@@ -36,7 +36,8 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 		"outline":      func(a consensustest.Arguments) { p.RecordAttempt(n.Now, n.GetIndex(a.GetString("from"))) },
 		"must-propose": func(consensustest.Arguments) { n.Printf("must propose: %t", p.MustPropose()) },
 		"own-vote": func(a consensustest.Arguments) {
-			p.HandleOwnVote(n.Now, n.Now-a.GetDuration("sync"), protocol.VotePrevote)
+			p.HandleOwnVote(n.Now, protocol.VotePrevote)
+			p.RecordSigningDuration(a.GetDuration("sync"))
 		},
 		"ranking": func(consensustest.Arguments) {
 			round := n.Machine.Round()

@@ -68,7 +68,8 @@ func (p *Pacemaker) computeParticipationEnd(validatorIndex int) time.Duration {
 }
 
 // updateSilenceExtension lets a node that has prevoted tolerate silence for as long as the timeouts have grown, unless the
-// responsive validators are a quorum. A validator sends nothing during an fsync, and a later round would need it just the same.
+// responsive validators are a quorum. A validator of release 4 or 5 sends nothing during the fsync of a vote, and the status
+// of any validator lags during that of a block. A later round would need it just the same.
 func (p *Pacemaker) updateSilenceExtension(now time.Duration) {
 	isResponsive := func(index int) bool {
 		return index == p.current.SelfIndex() || p.current.CanVote(index) && now < p.computeSilenceTime(index)

@@ -50,7 +50,7 @@ func (p *Pacemaker) HandleProposalIntent(now time.Duration, sender *peers.Peer, 
 	}
 }
 
-// RecordStall notes that an fsync or a lack of CPU time delayed this node's event loop by duration.
+// RecordStall notes that a lack of CPU time delayed this node's event loop by duration.
 // Whatever slows this node may slow the proposer too, so the silence timeout grows with it.
 func (p *Pacemaker) RecordStall(duration time.Duration) {
 	p.stallDuration = max(p.stallDuration, min(duration, roundTimeout))

@@ -46,9 +46,7 @@ func (r *Replica) stopOnConflict(conflict *catchup.ConflictError) {
 	}
 	r.haltOnConflict(conflict)
 	r.sendMessage(wire.Headers{Headers: []protocol.CertifiedHeader{conflict.First, conflict.Second}}, r.table.ListConnectedKeys()...)
-	if err := conflict.Save(r.config.FS, config.ConflictPath(r.config.Home)); err != nil {
-		r.fail(err)
-	}
+	r.perform(r.conflictFile.startWrite(func() error { return conflict.Save(r.config.FS, config.ConflictPath(r.config.Home)) }))
 }
 
 func (r *Replica) haltOnConflict(conflict *catchup.ConflictError) {

@@ -47,12 +47,15 @@ func (r *Replica) saveConfirmedClock() {
 	}
 	r.savedClockOriginMs = originMs
 	contents := checksum.Append(fmt.Appendf(nil, clockFileFormat, boot.ID, originMs-uint64(boot.Uptime.Milliseconds())))
-	file, err := r.config.FS.Open(config.ConfirmedClockPath(r.config.Home), vfs.OpenOrCreate)
-	if err == nil {
-		_, err = file.WriteAt(contents, 0)
-		err = errors.Join(err, file.Truncate(int64(len(contents))), file.Close())
-	}
-	if err != nil {
-		r.logger.Warn("cannot save the confirmed clock", "error", err)
-	}
+	r.perform(r.clockFile.startWrite(func() error {
+		file, err := r.config.FS.Open(config.ConfirmedClockPath(r.config.Home), vfs.OpenOrCreate)
+		if err == nil {
+			_, err = file.WriteAt(contents, 0)
+			err = errors.Join(err, file.Truncate(int64(len(contents))), file.Close())
+		}
+		if err != nil {
+			r.logger.Warn("cannot save the confirmed clock", "error", err)
+		}
+		return nil
+	}))
 }

@@ -79,7 +79,7 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	r.builder = dissemination.NewBuilder(shared, r.assembler)
 	beginHeight := func() {
 		n.BeginHeight()
-		r.current, r.next, r.machine = n.Current, n.Next, n.Machine
+		r.heightState = &heightState{current: n.Current, next: n.Next, machine: n.Machine}
 		flow.BeginHeight(n.Current)
 		r.assembler.BeginHeight(n.Current, n.Next, n.Machine)
 		r.builder.BeginHeight(n.Current, n.Next, n.Machine, 0)

@@ -34,15 +34,21 @@ func (r *Replica) haltDivergedAt(height uint64) {
 }
 
 func (r *Replica) saveReport(data []byte) {
-	if err := vfs.WriteFileAtomically(r.config.FS, config.DivergencePath(r.config.Home), data); err != nil {
-		r.fail(fmt.Errorf("save the divergence report: %w", err))
-	}
+	r.perform(r.reportFile.startWrite(func() error {
+		if err := vfs.WriteFileAtomically(r.config.FS, config.DivergencePath(r.config.Home), data); err != nil {
+			return fmt.Errorf("save the divergence report: %w", err)
+		}
+		return nil
+	}))
 }
 
 func (r *Replica) saveEvidence(data []byte) {
-	if err := vfs.WriteFileAtomically(r.config.FS, config.EvidencePath(r.config.Home), data); err != nil {
-		r.logger.Error("cannot save evidence", "error", err)
-	}
+	r.perform(r.evidenceFile.startWrite(func() error {
+		if err := vfs.WriteFileAtomically(r.config.FS, config.EvidencePath(r.config.Home), data); err != nil {
+			r.logger.Error("cannot save evidence", "error", err)
+		}
+		return nil
+	}))
 }
 
 // loadDivergence restores the evidence, and keeps a diverged node stopped across restarts.

@@ -7,10 +7,11 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 )
 
-// Environment supplies time, concurrency and the network. The node implements
+// Environment supplies time, concurrency, the signer and the network. The node implements
 // it with the operating system, and the simulator with a seeded event queue.
 // Callbacks run on the event loop, never inside the call that registered them.
 type Environment interface {
@@ -23,6 +24,9 @@ type Environment interface {
 	SetTimer(deadline time.Duration)
 	// RunAsync runs task.Work off the event loop, then done with its result on it.
 	RunAsync(task effect.Run, done func(error))
+	// CallSigner passes request to the signer.Service off the event loop, then calls done with the result on it.
+	// The next call follows done.
+	CallSigner(request signer.Request, done func(signer.Reply, error))
 	// IsBusy reports whether received messages may be waiting for CPU time at this instant.
 	IsBusy() bool
 	// Send never blocks and may lose the message.

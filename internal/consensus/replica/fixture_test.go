@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/internal/storage/bodies"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
@@ -26,11 +28,16 @@ type fixture struct {
 	t       *testing.T
 	node    *consensustest.Node
 	disk    *memfs.FS
+	signer  *signer.Signer
 	replica *Replica
 
 	timerDeadline time.Duration
 	tasks         []func()
 	sent          []wire.Message
+	// While holdsRequests is set, the signer's next request waits in heldRequest, which executes it and replies with any error.
+	holdsRequests bool
+	heldRequest   func(lostReplyErr error)
+	requests      []signer.Request
 	// events holds the first transmission of each vote, and the results, in order.
 	events       []string
 	availability Availability
@@ -56,10 +63,12 @@ func (f *fixture) openSigner(disk *memfs.FS) *signer.Signer {
 
 func (f *fixture) restartProcess() {
 	f.disk.Kill()
-	f.tasks, f.sent, f.events = nil, nil, nil
-	var err error
+	f.tasks, f.sent, f.events, f.heldRequest, f.holdsRequests = nil, nil, nil, nil, false
+	f.signer = f.openSigner(f.disk)
+	store, err := bodies.Open(f.disk, "home/signer", 0)
+	require.NoError(f.t, err)
 	f.replica, err = New(Config{
-		Key: f.node.GetKey("v0"), Chain: f.node.Chain, Signer: f.openSigner(f.disk), Pool: mempool.New(), Verifier: sigverify.New(),
+		Key: f.node.GetKey("v0"), Chain: f.node.Chain, SignerState: f.signer.GetState(), Bodies: store, Pool: mempool.New(), Verifier: sigverify.New(),
 		FS: f.disk, Home: "home", Release: 1, MaxSignalVersion: 1, Logger: slog.New(slog.DiscardHandler),
 	}, f, f)
 	require.NoError(f.t, err)
@@ -117,6 +126,29 @@ func (f *fixture) IsBusy() bool                    { return false }
 
 func (f *fixture) RunAsync(task effect.Run, done func(error)) {
 	f.tasks = append(f.tasks, func() { done(task.Work()) })
+}
+
+func (f *fixture) CallSigner(request signer.Request, done func(signer.Reply, error)) {
+	require.Nil(f.t, f.heldRequest, "two requests are in flight")
+	f.requests = append(f.requests, request)
+	execute := func(lostReplyErr error) {
+		f.heldRequest = nil
+		reply, err := f.signer.Execute(request)
+		done(reply, cmp.Or(err, lostReplyErr))
+	}
+	if f.holdsRequests {
+		f.heldRequest = execute
+	} else {
+		f.tasks = append(f.tasks, func() { execute(nil) })
+	}
+}
+
+// releaseRequests answers the held request and all later ones.
+func (f *fixture) releaseRequests() {
+	require.NotNil(f.t, f.heldRequest, "no request is in flight")
+	f.holdsRequests = false
+	f.heldRequest(nil)
+	f.runFor(time.Millisecond)
 }
 
 func (f *fixture) GetPeerInfo(protocol.PublicKey) (transport.PeerInfo, bool) {

@@ -104,21 +104,26 @@ func TestDivergedReplicaStaysHaltedButAnswersHandshakes(t *testing.T) {
 	require.Contains(t, f.sent, wire.HelloReply{Nonce: 7})
 }
 
-func TestCertificateWithAnUnrecordedOwnVoteMarksTheRecordAsStale(t *testing.T) {
-	f := newFixture(t)
-	f.answerHandshake("v1", "v2")
+// receiveBlockWithOwnPrecommit delivers a committed block whose certificate holds a vote that the record of v0 lacks.
+func (f *fixture) receiveBlockWithOwnPrecommit() {
 	block := f.buildBlock()
 	var votes []protocol.VerifiedVote
 	validators := f.node.Current.Validators()
 	for _, name := range []string{"v0", "v1", "v2"} {
 		verified, err := f.node.SignVote(name, protocol.VotePrecommit, 1, block.Header.ComputeHash()).Verify(f.node.Genesis, validators)
-		require.NoError(t, err)
+		require.NoError(f.t, err)
 		votes = append(votes, verified)
 	}
 	certificate, err := protocol.BuildCertificate(validators, votes)
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	f.receiveMessage("v1", wire.Status{Height: 1, EarliestHeight: 1})
 	f.receiveMessage("v1", wire.Block{Block: block, Certificate: certificate.Certificate()})
+}
+
+func TestCertificateWithAnUnrecordedOwnVoteMarksTheRecordAsStale(t *testing.T) {
+	f := newFixture(t)
+	f.answerHandshake("v1", "v2")
+	f.receiveBlockWithOwnPrecommit()
 	require.Equal(t, nodeinfo.ModeStarting, f.availability.Mode)
 	require.True(t, f.openSigner(f.disk.CloneDurable()).Record().IsStale)
 }

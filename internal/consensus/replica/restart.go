@@ -1,15 +1,20 @@
 package replica
 
 import (
-	"fmt"
-
 	"nerova.example/ledger/internal/consensus/restart"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
 // canSign reports whether signing at the current height is safe.
-func (r *Replica) canSign() bool { return r.guard.CanSign(r.current) && !r.isStopped() }
+func (r *Replica) canSign() bool { return r.canSignAt(r.heightState) }
+
+func (r *Replica) canSignAt(height *heightState) bool {
+	return r.guard.CanSign(height.current) && !r.isStopped()
+}
+
+// canPropose also requires an available signer. Without one, votes wait in the queue, but another validator must propose.
+func (r *Replica) canPropose() bool { return r.canSign() && r.signing.GetUnavailableError() == nil }
 
 func (r *Replica) advanceHandshake() {
 	r.perform(r.guard.Advance(r.now(), r.next, r.table.ListConnectedKeys))
@@ -23,17 +28,9 @@ func (r *Replica) handleHello(sender protocol.PublicKey, hello wire.Hello) {
 	r.perform(r.prober.HandleHello(r.table.RegisterPeer(sender), hello, r.getRemainingTime()))
 }
 
-func (r *Replica) markRecordStale() {
-	if err := r.config.Signer.MarkStale(); err != nil {
-		r.fail(fmt.Errorf("mark the signing record as stale: %w", err))
-	}
-}
-
 func (r *Replica) setFence(height uint64) {
-	if err := r.config.Signer.SetFence(height); err != nil {
-		r.fail(fmt.Errorf("record the fence at height %d: %w", height, err))
-		return
-	}
+	r.signing.SetFence(height)
+	r.advanceSigning()
 	if height > 0 {
 		r.logger.Warn("the signing record is missing or older than this key's votes; signing nothing up to the fence", "fence_height", height)
 	}

@@ -19,7 +19,7 @@ func (r *Replica) announceOffer() {
 	progress := r.getBlockProgress()
 	r.pacemaker.RecordDelivery(r.now(), progress)
 	lag := r.pacemaker.MeasureLag(r.now(), progress)
-	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canSign(), IsVoting: r.machine.IsVoting(), Lag: lag}))
+	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canPropose(), IsVoting: r.machine.IsVoting(), Lag: lag}))
 }
 
 func (r *Replica) canSignAsMember() bool {
@@ -59,6 +59,9 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 		return Availability{Mode: r.haltMode, Reason: r.haltReason}, nil
 	}
 	mode, reason := r.guard.GetMode(r.current)
+	if err := r.signing.GetUnavailableError(); err != nil && mode == nodeinfo.ModeVoting {
+		mode, reason = nodeinfo.ModeFenced, err.Error()
+	}
 	return r.prober.ComputeAvailability(r.now(), peers.AvailabilityConditions{
 		SigningMode: mode, SigningReason: reason,
 		BlockInterval: r.getBlockInterval(), HeadAge: r.computeBlockAge(r.head.Header.TimeMs), HasCommitted: r.pipeline.HasCommitted(),

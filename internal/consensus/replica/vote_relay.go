@@ -13,8 +13,8 @@ import (
 func (r *Replica) advanceVoteRelay() {
 	r.perform(r.exchange.AdvanceSubscription(r.now()))
 	r.perform(r.exchange.AdvanceCollector(r.now()))
-	if r.parentExchange != nil {
-		r.perform(r.parentExchange.AdvanceCollector(r.now()))
+	if r.parent != nil {
+		r.perform(r.parent.exchange.AdvanceCollector(r.now()))
 	}
 	if r.table.Self().Supports(wire.CapabilityRouting) {
 		r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetScheduledCutoff()))
@@ -38,13 +38,13 @@ func (r *Replica) resendVotes(recipient protocol.PublicKey) {
 }
 
 func (r *Replica) handleVoteRequest(sender *peers.Peer, request wire.VoteRequest) {
-	exchange := r.exchange
+	height := r.heightState
 	if request.Height < r.current.Height() {
-		exchange = r.parentExchange
+		height = r.parent
 		r.perform(r.table.SendStatus(sender.Key()))
 	}
-	if exchange != nil {
-		r.perform(exchange.ServeVotes(r.now(), sender, request))
+	if height != nil {
+		r.perform(height.exchange.ServeVotes(r.now(), sender, request))
 	}
 }
 
@@ -67,8 +67,8 @@ func (r *Replica) handleVotes(sender *peers.Peer, reply wire.Votes) {
 
 func (r *Replica) handleBundle(sender *peers.Peer, bundle wire.Bundle) {
 	exchange := r.exchange
-	if bundle.Height+1 == r.current.Height() && r.parentExchange != nil {
-		exchange = r.parentExchange
+	if height := r.findHeight(bundle.Height); height != nil {
+		exchange = height.exchange
 	} else if bundle.Height < r.current.Height() && bundle.Stage == wire.BundleSubscribe {
 		r.perform(r.table.SendStatus(sender.Key()))
 	}
@@ -90,7 +90,6 @@ func (r *Replica) addCopies(exchange *voting.Exchange, copies voting.Copies) {
 			r.machine.AddVote(verified)
 		}
 	}
-	// The subscribers must not wait for the fsync of this node's next vote.
 	if r.perform(exchange.AdvanceCollector(r.now())); isCurrent {
 		r.performMachineEffects()
 		for _, notice := range copies.Notices {

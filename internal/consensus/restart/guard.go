@@ -27,22 +27,14 @@ type SetFence struct{ Height uint64 }
 // Completed reports the end of the handshake.
 type Completed struct{ FenceHeight uint64 }
 
-// SigningRecord is the read-only part of *signer.Signer.
-type SigningRecord interface {
-	HasRecord() bool
-	IsUnconfirmedCopy() bool
-	WasOverridden() bool
-	Record() signer.Record
-	Covers(ballot protocol.Ballot) bool
-}
-
 // Config identifies the process that a Guard protects.
 type Config struct {
 	Key     protocol.PublicKey
 	Genesis protocol.Hash
 	// Nonce must be random for each process.
-	Nonce  uint64
-	Signer SigningRecord
+	Nonce uint64
+	// GetSignerState must reflect each MarkStale and SetFence as soon as the caller has performed it.
+	GetSignerState func() signer.State
 }
 
 // Guard runs both sides of the restart handshake, and holds the fence.
@@ -69,14 +61,16 @@ type Guard struct {
 
 // NewGuard returns a Guard whose handshake has not begun.
 func NewGuard(config Config) *Guard {
-	record := config.Signer.Record()
+	record := config.GetSignerState()
 	return &Guard{
 		config:        config,
-		isRecordStale: !config.Signer.HasRecord() || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight,
+		isRecordStale: !record.HasRecord || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight,
 		replyHeights: map[protocol.PublicKey]uint64{}, lastVotes: map[protocol.PublicKey]*protocol.Vote{},
 		abandonedBallots: map[protocol.PublicKey]protocol.Ballot{},
 	}
 }
+
+func (g *Guard) getRecord() signer.State { return g.config.GetSignerState() }
 
 // SendHello asks recipient for a handshake reply and its status.
 func (g *Guard) SendHello(recipient protocol.PublicKey) effect.List {
@@ -97,7 +91,7 @@ func (g *Guard) HandleHello(sender protocol.PublicKey, hello wire.Hello, committ
 		return nil
 	}
 	// The log may have been truncated or replaced.
-	height := max(committedHeight, g.config.Signer.Record().GetParentHeight())
+	height := max(committedHeight, g.getRecord().GetParentHeight())
 	return effect.SendTo(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: g.lastVotes[sender]}, sender)
 }
 
@@ -114,7 +108,7 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 	}
 	if vote := reply.LastVote; vote != nil && g.config.Key.Verify(vote.ComputeDigest(g.config.Genesis), vote.Signature) {
 		// The handshake does not bound the votes of an abandoned chain, which a peer returns at its first contact.
-		if g.isOverridden && !hasReplied && !g.config.Signer.Covers(vote.Ballot) {
+		if g.isOverridden && !hasReplied && !g.getRecord().Covers(vote.Ballot) {
 			g.maxForgottenHeight = max(g.maxForgottenHeight, vote.Height)
 		} else if !hasReplied && g.isAbandonedVote(vote.Ballot, reply.Height) {
 			g.abandonedBallots[sender] = vote.Ballot
@@ -132,14 +126,14 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 // isAbandonedVote reports whether an override that has ended explains ballot, which a peer at peerHeight
 // returned. A vote on the current chain is at most two heights above the peers that committed its parent.
 func (g *Guard) isAbandonedVote(ballot protocol.Ballot, peerHeight uint64) bool {
-	lastHeight := max(peerHeight, g.config.Signer.Record().GetLastBallot().Height)
-	return !g.isOverridden && g.config.Signer.WasOverridden() && ballot.Height > max(g.maxForgottenHeight, 2) && ballot.Height-2 > lastHeight
+	lastHeight := max(peerHeight, g.getRecord().GetLastBallot().Height)
+	return !g.isOverridden && g.getRecord().WasOverridden && ballot.Height > max(g.maxForgottenHeight, 2) && ballot.Height-2 > lastHeight
 }
 
 // HandleOwnBallot compares a ballot that this node's key verifiably signed with the signing record.
 func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 	switch {
-	case g.config.Signer.Covers(ballot):
+	case g.getRecord().Covers(ballot):
 	case ballot.Height > g.GetMaxForgottenHeight(),
 		// Once an override has ended, an abandoned ballot excuses no lower one.
 		g.isComplete && !g.isOverridden && ballot.Height > g.maxForgottenHeight:
@@ -163,7 +157,7 @@ func (g *Guard) Advance(now time.Duration, next *peers.View, listConnectedKeys f
 		return nil
 	}
 	// The original of a copy from before the first start may have voted in a chain that has blocks.
-	isCopy := g.config.Signer.IsUnconfirmedCopy()
+	isCopy := g.getRecord().IsUnconfirmedCopy
 	if isCopy && next.Height() > 2 && !g.isRecordStale {
 		g.isRecordStale = true
 		effects.Add(MarkStale{})
@@ -198,7 +192,7 @@ func (g *Guard) repeatHello(now time.Duration, connected []protocol.PublicKey) (
 // so a false height never counts. It counts this node too, unless its record is stale, or its
 // ballots or fence show a committed block above headHeight, after which view may be outdated.
 func (g *Guard) hasQuorumOfReplies(view *peers.View, headHeight uint64) bool {
-	record := g.config.Signer.Record()
+	record := g.getRecord()
 	countsSelf := !g.isRecordStale && record.GetLastBallot().Height <= headHeight+1 && record.FenceHeight <= headHeight+2
 	return view.IsQuorum(func(index int) bool {
 		height, hasReplied := g.replyHeights[view.At(index).Key()]
@@ -212,7 +206,7 @@ func (g *Guard) GetMaxCommittedHeight() uint64 {
 	if g.isRecordStale && !g.isComplete {
 		return math.MaxUint64
 	}
-	return g.config.Signer.Record().GetParentHeight()
+	return g.getRecord().GetParentHeight()
 }
 
 // GetMaxForgottenHeight returns the highest height at which an earlier process may have voted.
@@ -241,11 +235,11 @@ func (g *Guard) CanSignAsMember(current *peers.View) bool {
 }
 
 func (g *Guard) isRecordIntact() bool {
-	return !g.isRecordStale && !g.config.Signer.IsUnconfirmedCopy()
+	return !g.isRecordStale && !g.getRecord().IsUnconfirmedCopy
 }
 
 func (g *Guard) isAboveFence(height uint64) bool {
-	return height > g.fenceHeight && height >= g.config.Signer.Record().GetLastBallot().Height
+	return height > g.fenceHeight && height >= g.getRecord().GetLastBallot().Height
 }
 
 // GetMode returns the mode of a validator at current, the child of the head, and the reason unless that is ModeVoting.
@@ -260,8 +254,8 @@ func (g *Guard) GetMode(current *peers.View) (mode nodeinfo.Mode, reason string)
 		return nodeinfo.ModeStarting, "waiting for handshake replies from more than two thirds of power"
 	case current.Height() <= g.fenceHeight:
 		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record may lack votes, so nothing is signed until height %d is committed", g.fenceHeight)
-	case g.config.Signer.Record().GetLastBallot().Height > current.Height():
-		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record has a vote at height %d, so nothing is signed below it", g.config.Signer.Record().GetLastBallot().Height)
+	case g.getRecord().GetLastBallot().Height > current.Height():
+		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record has a vote at height %d, so nothing is signed below it", g.getRecord().GetLastBallot().Height)
 	}
 	return nodeinfo.ModeVoting, ""
 }
@@ -277,5 +271,5 @@ func (g *Guard) areCommittedBlocksMissing(current *peers.View) bool {
 	// A fenced validator replies with the height after the head without having committed it.
 	hasVotedBeyond := func(index int) bool { return g.replyHeights[current.At(index).Key()] > current.Height() }
 	return current.IsQuorum(hasAnswered) && current.SumPower(holdsBlock) == 0 &&
-		(g.config.Signer.Record().GetLastBallot().Height > current.Height() || current.ExceedsOneThird(hasVotedBeyond))
+		(g.getRecord().GetLastBallot().Height > current.Height() || current.ExceedsOneThird(hasVotedBeyond))
 }

@@ -76,7 +76,7 @@ func (s *script) runCommand(command *datadriven.TestData) (effects effect.List) 
 	case "start":
 		s.startProcess(command)
 	case "sign":
-		_, err := s.signer.Sign(ballot, nil)
+		_, err := s.signer.Execute(signer.Request{Ballots: []protocol.Ballot{ballot}})
 		require.NoError(s.t, err)
 	case "hello":
 		return s.guard.HandleHello(s.keys[1], wire.Hello{}, s.head)
@@ -124,7 +124,7 @@ func (s *script) startProcess(command *datadriven.TestData) {
 		require.NoError(s.t, s.signer.OverrideFence())
 	}
 	s.now, s.nonce, s.table = 0, s.nonce+1, peers.NewTable(s.keys[0], 1, nil, s)
-	s.guard = NewGuard(Config{Key: s.keys[0], Genesis: genesis, Nonce: s.nonce, Signer: s.signer})
+	s.guard = NewGuard(Config{Key: s.keys[0], Genesis: genesis, Nonce: s.nonce, GetSignerState: s.signer.GetState})
 }
 
 func (s *script) performEffects(effects effect.List) (output string) {
@@ -138,7 +138,8 @@ func (s *script) performEffects(effects effect.List) (output string) {
 		case MarkStale:
 			require.NoError(s.t, s.signer.MarkStale())
 		case SetFence:
-			require.NoError(s.t, s.signer.SetFence(e.Height))
+			_, err := s.signer.Execute(signer.Request{Fence: &e.Height})
+			require.NoError(s.t, err)
 		}
 		output += fmt.Sprintf("%T%+v\n", requested, requested)
 	}

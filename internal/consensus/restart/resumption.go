@@ -17,7 +17,7 @@ type Resumption struct {
 
 // PlanResumption requires that CanSign holds at height, and that any timeout of FindRequiredTimeout is signed.
 func (g *Guard) PlanResumption(height uint64) Resumption {
-	record := g.config.Signer.Record()
+	record := g.getRecord()
 	last := record.GetLastBallot()
 	if last.Height != height {
 		return Resumption{}
@@ -31,6 +31,6 @@ func (g *Guard) PlanResumption(height uint64) Resumption {
 // the signer then refuses every ballot up to that round, so no vote that a peer returned is contradicted.
 func (g *Guard) FindRequiredTimeout(height uint64, version protocol.Version) (protocol.Ballot, bool) {
 	timeout := protocol.Ballot{Version: version, Height: g.forgottenBallot.Height, Round: g.forgottenBallot.Round, Type: protocol.VoteTimeout}
-	hasEnded := slices.ContainsFunc(g.config.Signer.Record().Ballots, func(signed protocol.Ballot) bool { return signed.CompareStep(timeout) >= 0 })
+	hasEnded := slices.ContainsFunc(g.getRecord().Ballots, func(signed protocol.Ballot) bool { return signed.CompareStep(timeout) >= 0 })
 	return timeout, timeout.Height == height && !hasEnded
 }

@@ -7,38 +7,24 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/bodies"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 )
 
 // OverrideFence lets the stopped validator of home sign again, although its
-// signing record may lack votes. It refuses a validator that is not fenced,
-// because the override would disable the check at its next start. It also refuses to lower
-// a mark that proves a block whose parent the log lacks, which no lock of another validator restores.
+// signing record may lack votes.
 func OverrideFence(home string) (protocol.PublicKey, error) {
 	return editSigningRecord(home, func(opened *signer.Signer) error {
-		if record := opened.Record(); opened.HasRecord() && !record.IsStale {
-			if height, err := readLogHeight(home); err != nil {
-				return err
-			} else if height >= record.FenceHeight {
-				return fmt.Errorf("the validator in %s is not fenced; after a restore, start the node once and read its status", home)
-			}
-		}
-		if committedHeight := opened.GetForgottenCommitHeight(); committedHeight > 0 {
-			if height, err := readLogHeight(home); err != nil {
-				return err
-			} else if committedHeight > height+1 {
-				return fmt.Errorf("the high-water mark shows that block %d was committed, but the blocks in %s end at height %d; "+
-					"run the node until it has caught up, or see docs/runbooks/lost-history.md, or docs/runbooks/divergence.md after a fork",
-					committedHeight, home, height)
-			}
+		if err := opened.CheckOverride(signer.BlockLog{Home: home, ReadHeight: func() (uint64, error) { return readLogHeight(home) }}); err != nil {
+			return err
 		}
 		return opened.OverrideFence()
 	})
 }
 
 // AbandonBlocks lets the stopped validator of home sign the heights after lastHeight again. It
-// requires that the block log ends at lastHeight, and that the signing record or its mark shows a later block.
+// requires that the block log ends at lastHeight, and that the signer shows a later block.
 func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 	return editSigningRecord(home, func(opened *signer.Signer) error {
 		switch height, err := readLogHeight(home); {
@@ -46,11 +32,18 @@ func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 			return err
 		case height != lastHeight:
 			return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
-		case opened.Record().GetLastBallot().Height <= lastHeight+1 && opened.GetForgottenCommitHeight() <= lastHeight:
+		case !opened.ShowsCommitAfter(lastHeight):
 			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
 		}
 		if err := moveAbandonedFiles(home, lastHeight); err != nil {
 			return err
+		}
+		store, err := bodies.Open(vfs.OS, config.SignerDirectory(home), 0)
+		if err == nil {
+			err = store.DiscardBlocks()
+		}
+		if err != nil {
+			return fmt.Errorf("discard block bodies: %w", err)
 		}
 		return opened.DiscardVotes()
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/storage/signer"
 )
 
 func TestRefusedOverrideLeadsToTheForkRunbook(t *testing.T) {
@@ -15,7 +16,8 @@ func TestRefusedOverrideLeadsToTheForkRunbook(t *testing.T) {
 	home := createPrunedNode(t).createEmptyHome(t)
 	opened, _, err := openSigner(home)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(opened.SetFence(30), opened.Close(), os.RemoveAll(config.SignerDirectory(home))))
+	_, err = opened.Execute(signer.Request{Fence: new(uint64(30))})
+	require.NoError(t, errors.Join(err, opened.Close(), os.RemoveAll(config.SignerDirectory(home))))
 
 	_, err = OverrideFence(home)
 

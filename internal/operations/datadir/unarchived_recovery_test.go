@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
@@ -28,7 +29,8 @@ func TestAbandonedBlocksLeaveTheUnarchivedFiles(t *testing.T) {
 	home := source.createEmptyHome(t)
 	opened, _, err := openSigner(home)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(opened.SetFence(4), opened.Close(), vfs.OS.RemoveAll(config.SignerDirectory(home)),
+	_, err = opened.Execute(signer.Request{Fence: new(uint64(4))})
+	require.NoError(t, errors.Join(err, opened.Close(), vfs.OS.RemoveAll(config.SignerDirectory(home)),
 		files[0].MoveTo(config.UnarchivedDirectory(home))))
 	_, err = AbandonBlocks(home, 0)
 	require.NoError(t, err)

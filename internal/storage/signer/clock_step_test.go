@@ -55,7 +55,7 @@ func TestCommandAppliesTheMarkOfALaterRuntimeDirectoryAfterAClockStep(t *testing
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, errors.Join(signer.Close(), fs.MkdirAll(newDirectory)))
 	image := fs.CloneImage()
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
 	for _, path := range []string{signer.volatileMark.file.path, signer.volatileMark.file.path + originSuffix} {

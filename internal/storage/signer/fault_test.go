@@ -42,7 +42,7 @@ func TestCrashAtEveryOperationKeepsReleasedBallots(t *testing.T) {
 			recovered := openSigner(t, fs)
 			require.True(t, recovered.HasRecord(), "a torn write must not need a fence")
 			require.NoError(t, recovered.Defect())
-			require.True(t, recovered.Covers(signed))
+			require.True(t, recovered.Record().Covers(signed))
 			if isComplete || recovered.Record().GetLastBallot() != failed {
 				require.Equal(t, signer.Record(), recovered.Record())
 			}
@@ -76,7 +76,7 @@ func TestRandomFaultsNeverLoseReleasedBallot(t *testing.T) {
 				require.True(t, signer.HasRecord())
 				require.NoError(t, signer.Defect())
 				for _, ballot := range released {
-					require.True(t, signer.Covers(ballot))
+					require.True(t, signer.Record().Covers(ballot))
 				}
 			},
 		})
@@ -133,7 +133,7 @@ func TestCorruptionNeverRevertsRecordSilently(t *testing.T) {
 		}
 		require.ErrorIs(t, recovered.Defect(), ErrCorrupt)
 		require.ErrorIs(t, signBallot(recovered, newBallot(1, 0, protocol.VotePrecommit, 2)), ErrFenced)
-		require.NoError(t, errors.Join(recovered.SetFence(3), signBallot(recovered, newBallot(4, 0, protocol.VotePrevote, 1))))
+		require.NoError(t, errors.Join(recovered.setFence(3), signBallot(recovered, newBallot(4, 0, protocol.VotePrevote, 1))))
 	}
 	for offset := range contents {
 		damaged := slices.Clone(contents)
@@ -152,15 +152,14 @@ func TestFullDiskReleasesNoSignature(t *testing.T) {
 	fs, signer := createSigner(t)
 	fs.SetCapacity(fs.UsedSize())
 	precommit := newBallot(1, 0, protocol.VotePrecommit, 1)
-	signature, err := signer.Sign(precommit, newLock(precommit, protocol.MaxValidators))
+	signature, err := signer.signBallot(precommit, newLock(precommit, protocol.MaxValidators))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.ErrorContains(t, err, recordPath)
 	require.Zero(t, signature)
 	require.Empty(t, signer.Record().Ballots)
-	require.ErrorIs(t, signer.SaveBlock(newBlock(t, 1, 1)), syscall.ENOSPC)
 
 	fs.SetCapacity(memfs.Unlimited)
-	_, err = signer.Sign(precommit, newLock(precommit, protocol.MaxValidators))
+	_, err = signer.signBallot(precommit, newLock(precommit, protocol.MaxValidators))
 	require.NoError(t, err)
 	fs.Crash(0)
 	require.Equal(t, signer.Record(), openSigner(t, fs).Record())

@@ -28,7 +28,7 @@ func TestOverrideFailsIfTheMarkCannotBeLowered(t *testing.T) {
 	fs, key := memfs.New(), protocol.NewKeyFromSeed([protocol.SeedSize]byte{})
 	opened, err := Open(fs, "/lost", "/signing.mark", key, protocol.Hash{1})
 	require.NoError(t, err)
-	require.NoError(t, opened.SetFence(7))
+	require.NoError(t, opened.setFence(7))
 	require.NoError(t, opened.Close())
 
 	opened, err = Open(readOnlyFileFS{fs, "/signing.mark"}, "/empty", "/signing.mark", key, protocol.Hash{1})
@@ -36,5 +36,5 @@ func TestOverrideFailsIfTheMarkCannotBeLowered(t *testing.T) {
 	require.ErrorContains(t, opened.OverrideFence(), "/signing.mark")
 	require.ErrorContains(t, opened.DiscardVotes(), "/signing.mark")
 	require.False(t, opened.HasRecord())
-	require.NoError(t, opened.SetFence(9))
+	require.NoError(t, opened.setFence(9))
 }

@@ -160,7 +160,7 @@ func (s *Signer) lowerMark(record Record) (err error) {
 		s.needsMarkSync, err = true, s.writeMark(record.getHighestStep())
 	}
 	if s.needsMarkSync && err == nil {
-		err = s.SyncMark()
+		err = s.syncMark()
 		s.needsMarkSync = err != nil
 	}
 	return err
@@ -171,18 +171,13 @@ func (s *Signer) checkMark(record Record) error {
 	return cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.checkReaches(s.stepFile.step, s.stepFile.getPath()))
 }
 
-// SyncMark makes the mark file and the name of the step file durable, and never delays Sign. The
-// interval between calls bounds the votes that they lack after a power loss.
-func (s *Signer) SyncMark() error {
+// syncMark makes the mark file and the name of the step file durable.
+func (s *Signer) syncMark() error {
 	return errors.Join(s.markFile.sync(), s.stepFile.fs.SyncDirectory(s.stepFile.directory))
 }
 
-// MarkAccessError returns why the mark file is not written, or nil. Without it, a block-level
-// image of the data directory looks like a power loss.
-func (s *Signer) MarkAccessError() error { return s.markFile.accessErr }
-
-// GetForgottenCommitHeight returns the last height that a mark ahead of the record proves committed, or 0.
-func (s *Signer) GetForgottenCommitHeight() (height uint64) {
+// getForgottenCommitHeight returns the last height that a mark ahead of the record proves committed, or 0.
+func (s *Signer) getForgottenCommitHeight() (height uint64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	for _, step := range []protocol.Ballot{s.markFile.step, s.stepFile.step} {

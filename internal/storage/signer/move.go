@@ -47,7 +47,7 @@ func (s *Signer) PrepareMove() (destinationID string, err error) {
 		return "", err
 	}
 	destinationID, err = s.readDestinationID(vfs.OpenOrCreate)
-	return destinationID, errors.Join(err, s.recordFile.fs.SyncDirectory(s.bodies.directory))
+	return destinationID, errors.Join(err, s.recordFile.fs.SyncDirectory(s.directory))
 }
 
 // BeginMove marks an intact record as stale, and returns the code with which FinishMove makes the
@@ -90,7 +90,7 @@ func (s *Signer) FinishMove(code string) error {
 	if err := s.storeRecord(record); err != nil {
 		return err
 	}
-	return errors.Join(s.recordFile.fs.Remove(s.recordFile.path+destinationSuffix), s.recordFile.fs.SyncDirectory(s.bodies.directory))
+	return errors.Join(s.recordFile.fs.Remove(s.recordFile.path+destinationSuffix), s.recordFile.fs.SyncDirectory(s.directory))
 }
 
 // checkDestination returns an error if the record is missing or behind the high-water mark.

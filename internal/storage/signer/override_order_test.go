@@ -27,7 +27,7 @@ func TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark(t *testing.T)
 	signer = openWithVolatileMark(t, fileCopy)
 	require.ErrorIs(t, signBallot(signer, newPrevote(9)), ErrFenced)
 	require.NoError(t, signer.Close())
-	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).getForgottenCommitHeight())
 }
 
 func TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes(t *testing.T) {
@@ -96,9 +96,9 @@ func TestMarkOfARetiredRuntimeDirectoryFencesNoIntactRecord(t *testing.T) {
 	const newDirectory = "/run/other"
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.MkdirAll(newDirectory)))
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(signer.SetFence(1), signBallot(signer, newPrevote(2)), signer.Close()))
+	require.NoError(t, errors.Join(signer.setFence(1), signBallot(signer, newPrevote(2)), signer.Close()))
 	require.NoError(t, openSigner(t, fs).Defect())
 }
 
@@ -109,7 +109,7 @@ func TestVolatileMarkProvesBlocksWithoutARecord(t *testing.T) {
 		if startsNodeFirst {
 			require.NoError(t, openWithVolatileMark(t, fs).Close())
 		}
-		require.EqualValues(t, 4, openSigner(t, fs).GetForgottenCommitHeight())
+		require.EqualValues(t, 4, openSigner(t, fs).getForgottenCommitHeight())
 	}
 }
 
@@ -120,7 +120,7 @@ func TestOriginalDiskIsFencedOnlyIfItsReplacementHasVoted(t *testing.T) {
 		require.NoError(t, errors.Join(signer.Close(), replacement.MkdirAll(runtimeDirectory)))
 		copyRuntimeDirectory(t, original, replacement)
 		signer = openWithVolatileMark(t, replacement)
-		require.NoError(t, signer.SetFence(7))
+		require.NoError(t, signer.setFence(7))
 		if hasVoted {
 			require.NoError(t, signBallot(signer, newPrevote(8)))
 		}
@@ -135,10 +135,10 @@ func TestFencedStartInANewRuntimeDirectoryHidesNoMark(t *testing.T) {
 	fileCopy := fs.Clone()
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), fileCopy.MkdirAll(newDirectory)))
 	copyRuntimeDirectory(t, fs, fileCopy)
-	signer, err := OpenWithRuntimeDirectory(fileCopy, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fileCopy, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, signer.Close())
-	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).getForgottenCommitHeight())
 }
 
 func TestUnusedOverrideOfAMissingRecordKeepsTheVolatileMark(t *testing.T) {
@@ -164,14 +164,14 @@ func TestCommandFindsTheHighestOfSeveralVolatileMarks(t *testing.T) {
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
 	copyRuntimeDirectory(t, fs, image)
 	require.NoError(t, errors.Join(fs.MkdirAll(newDirectory), image.MkdirAll(newDirectory)))
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), signer.Close()))
 
 	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
 	require.NoError(t, err)
 	require.NoError(t, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents))
-	require.EqualValues(t, 8, openSigner(t, image).GetForgottenCommitHeight())
+	require.EqualValues(t, 8, openSigner(t, image).getForgottenCommitHeight())
 }
 
 func TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark(t *testing.T) {
@@ -179,7 +179,7 @@ func TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark(t *testing.T) {
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, errors.Join(signer.Close(), fs.MkdirAll(newDirectory)))
 	fileCopy := fs.Clone()
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), signer.Close()))
 	for _, path := range []string{signer.volatileMark.file.path, signer.volatileMark.file.path + originSuffix} {
@@ -188,18 +188,18 @@ func TestFencedReturnToAnEarlierRuntimeDirectoryHidesNoMark(t *testing.T) {
 	}
 
 	require.NoError(t, openWithVolatileMark(t, fileCopy).Close())
-	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).getForgottenCommitHeight())
 }
 
 func TestMarkOfARetiredRuntimeDirectoryProvesNoAbandonedBlock(t *testing.T) {
 	const newDirectory = "/run/other"
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.MkdirAll(newDirectory)))
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(signer.DiscardVotes(), signBallot(signer, newPrevote(2)), signer.Close()))
 	require.NoError(t, errors.Join(fs.Remove(recordPath), fs.Remove(markPath)))
-	require.EqualValues(t, 1, openSigner(t, fs).GetForgottenCommitHeight())
+	require.EqualValues(t, 1, openSigner(t, fs).getForgottenCommitHeight())
 }
 
 func TestStaleRecordIsNotBehindAMarkThatPrecedesItsOverride(t *testing.T) {
@@ -207,7 +207,7 @@ func TestStaleRecordIsNotBehindAMarkThatPrecedesItsOverride(t *testing.T) {
 	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
 	signer = openSigner(t, fs)
 	require.NoError(t, errors.Join(signer.OverrideFence(), signer.MarkStale(), signer.Close()))
-	require.Zero(t, openSigner(t, fs).GetForgottenCommitHeight())
+	require.Zero(t, openSigner(t, fs).getForgottenCommitHeight())
 }
 
 func TestMoveKeepsAnOverrideThatNoVoteHasFollowed(t *testing.T) {
@@ -226,10 +226,10 @@ func TestMoveKeepsAnOverrideThatNoVoteHasFollowed(t *testing.T) {
 
 func TestStaleRecordOfAnEarlierOverrideKeepsTheVolatileMark(t *testing.T) {
 	fs, signer := createWithVolatileMark(t)
-	require.NoError(t, errors.Join(signer.SetFence(6), signer.OverrideFence(), signBallot(signer, newPrevote(7)), signer.Close()))
+	require.NoError(t, errors.Join(signer.setFence(6), signer.OverrideFence(), signBallot(signer, newPrevote(7)), signer.Close()))
 	firstRestore, secondRestore := fs.CloneImage(), fs.CloneImage()
 	signer = openWithVolatileMark(t, fs)
-	require.NoError(t, errors.Join(signer.SetFence(8), signer.OverrideFence(), signBallot(signer, newPrevote(9)), signer.Close()))
+	require.NoError(t, errors.Join(signer.setFence(8), signer.OverrideFence(), signBallot(signer, newPrevote(9)), signer.Close()))
 
 	copyRuntimeDirectory(t, fs, firstRestore)
 	require.NoError(t, openSigner(t, firstRestore).Close())

@@ -26,7 +26,7 @@ type Record struct {
 	// IsOverridden is true from OverrideFence until a ballot above the cleared fence is signed or
 	// a new fence is set.
 	IsOverridden bool
-	// IsStale is true from MarkStale until SetFence or OverrideFence.
+	// IsStale is true from Request.MarksStale or a detected restore until a fence or an override.
 	IsStale bool
 }
 
@@ -56,6 +56,12 @@ func (r Record) GetLastBallot() protocol.Ballot {
 // ballot shows that its parent was committed, and a forgotten precommit at the fence can still
 // complete a certificate.
 func (r Record) GetParentHeight() uint64 { return max(r.getHighestStep().Height, 1) - 1 }
+
+// Covers reports whether the record or the fence accounts for a signature of its key on ballot.
+// If not, the disk is outdated or a second process holds the key.
+func (r Record) Covers(ballot protocol.Ballot) bool {
+	return !r.conflictsWith(ballot) && (ballot.Height <= r.FenceHeight || r.mayHaveHeld(ballot))
+}
 
 func (r Record) conflictsWith(ballot protocol.Ballot) bool {
 	return slices.ContainsFunc(r.Ballots, func(signed protocol.Ballot) bool {

@@ -54,11 +54,6 @@ func (r loadedRecord) isCopyOfUnusedRecord() bool {
 	return r.genesis == protocol.Hash{} && !r.binding.record.Matches(r.readFrom.FileIdentity)
 }
 
-// IsUnconfirmedCopy reports whether the record is a copy from before a first start, and has not been
-// written since. It is intact if its network is only being founded. The caller decides that, with
-// MarkStale or SetFence.
-func (s *Signer) IsUnconfirmedCopy() bool { return s.getRecordOrZero().isUnconfirmedCopy }
-
 // detectRestore returns why the files of the record's directory show that it may lack votes of
 // its key, or nil. See journal/restored-disks.md.
 func (r loadedRecord) detectRestore(stepFiles []stepFile) error {

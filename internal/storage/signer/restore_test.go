@@ -241,16 +241,11 @@ func TestMoveCodeFinishesOneCopyOnce(t *testing.T) {
 func TestDiscardedVotesFreeTheirHeights(t *testing.T) {
 	fs, signer := createSigner(t)
 	require.NoError(t, signBallot(signer, newPrevote(9)))
-	require.NoError(t, signer.SaveBlock(newBlock(t, 9, 1)))
 	require.NoError(t, signer.DiscardVotes())
 	require.NoError(t, signer.Close())
 	fs.Crash(0)
 	signer = openSigner(t, fs)
 	require.NoError(t, signBallot(signer, newPrevote(4)))
-	require.NoError(t, signer.SaveBlock(newBlock(t, 4, 1)))
-	blocks, err := signer.LoadBlocks(4)
-	require.NoError(t, err)
-	require.Len(t, blocks, 1)
 }
 
 func TestCopyOfAnInterruptedStartIsDetected(t *testing.T) {
@@ -271,7 +266,7 @@ func TestCopyOfAnInterruptedStartIsDetected(t *testing.T) {
 func crashAfterBackup(t *testing.T) (fs, backup *memfs.FS) {
 	t.Helper()
 	fs, signer := createSigner(t)
-	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark()))
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.syncMark()))
 	backup = fs.Clone()
 	require.NoError(t, signBallot(signer, newPrevote(2)))
 	fs.Crash(0)

@@ -1,6 +1,6 @@
 // Package signer is the only user of a validator's key for ballots. It makes each ballot durable
-// before it releases the signature, so no crash can lead to two signatures for one step. It also
-// keeps the bodies of the blocks voted on until their height commits.
+// before it releases the signature, so no crash can lead to two signatures for one step. Its restore
+// detectors are private: callers see only their verdict, the stale flag.
 //
 // The package starts no goroutine and reads no clock. docs/specification/disk-formats.md describes its files.
 package signer
@@ -10,39 +10,41 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
-const recordFileName = "record"
-
-// The reasons for which Sign refuses a ballot.
-var (
-	ErrFenced      = errors.New("signing is fenced")
-	ErrConflict    = errors.New("ballot conflicts with a signed ballot")
-	ErrRegression  = errors.New("ballot precedes the last signed ballot")
-	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
+const (
+	recordFileName = "record"
+	// MaintenanceInterval bounds the votes that the restore detectors lack after a power loss.
+	MaintenanceInterval = time.Second
 )
+
+// ErrReadableAgain means that a file which returned EIO can be read now, so that opening the Signer again may avoid a fence.
+var ErrReadableAgain = errors.New("the signing record or its mark is readable again")
 
 // ErrCorrupt is wrapped by the result of Signer.Defect.
 var ErrCorrupt = errors.New("signing record is corrupt")
 
-// Signer signs ballots in strictly increasing order. It is safe for concurrent use, and its
+// Signer is the Service over local files. It signs ballots in strictly increasing order. It is safe for concurrent use, and its
 // read-only methods never wait for the disk.
 type Signer struct {
 	key           *protocol.PrivateKey
 	genesis       protocol.Hash
 	directoryLock io.Closer
 	defect        error
-	bodies        bodyStore
+	directory     string
 	// record is the immutable durable record, or nil if there is none.
 	record atomic.Pointer[storedRecord]
 
@@ -85,17 +87,22 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 }
 
 // Open locks directory until Close and loads its record. A missing, unreadable or corrupt record is not an
-// error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
+// error: HasRecord is false, and nothing is signed until a fence or an override. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 // It also counts as stale while that file is unreadable. Open is for commands: it also searches runtimeRoots for marks of key.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
-	return OpenWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
+	return openWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
 }
 
-// OpenWithRuntimeDirectory is Open that keeps a second mark in runtimeDirectory, unless that is empty.
-// The directory should be in memory and outlast the process, so that no disk image includes it.
-// A later Open reads that mark too.
-func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+// OpenForVoting is Open for the process that signs. It keeps a second mark in the RuntimeDirectory of its systemd unit.
+func OpenForVoting(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // systemd sets it to the unit's list.
+	return openWithRuntimeDirectory(fs, directory, markPath, runtimeDirectory, key, genesis)
+}
+
+// openWithRuntimeDirectory keeps a second mark in runtimeDirectory, unless that is empty. The directory should
+// be in memory and outlast the process, so that no disk image includes it. A later Open reads that mark too.
+func openWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -104,14 +111,12 @@ func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory s
 		return nil, err
 	}
 	s := &Signer{
-		key: key, genesis: genesis, directoryLock: directoryLock,
-		bodies:       bodyStore{fs: fs, directory: directory},
+		key: key, genesis: genesis, directory: directory, directoryLock: directoryLock,
 		recordFile:   slotFile{fs: fs, path: filepath.Join(directory, recordFileName), shouldPreallocate: true},
 		markFile:     markFile{fs: fs, path: markPath},
 		volatileMark: volatileMark{directory: runtimeDirectory, file: markFile{fs: fs}},
 	}
-	recordErr := s.recoverRecord()
-	if err := errors.Join(recordErr, s.bodies.recoverFiles(s.Record().GetLastBallot().Height)); err != nil {
+	if err := s.recoverRecord(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -127,15 +132,15 @@ func (s *Signer) recoverRecord() error {
 	if err := s.markFile.open(s.key.PublicKey()); err != nil {
 		return fmt.Errorf("open high-water mark (signing_mark): %w", err)
 	}
-	stepFiles, err := listStepFiles(s.recordFile.fs, s.bodies.directory)
+	stepFiles, err := listStepFiles(s.recordFile.fs, s.directory)
 	if err != nil {
 		return err
 	}
-	if s.stepFile, err = keepLastStepFile(s.recordFile.fs, s.bodies.directory, stepFiles); err != nil {
+	if s.stepFile, err = keepLastStepFile(s.recordFile.fs, s.directory, stepFiles); err != nil {
 		return err
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
-	s.volatileMark.open(s.key.PublicKey(), s.genesis, s.bodies.directory)
+	s.volatileMark.open(s.key.PublicKey(), s.genesis, s.directory)
 	checked := *cmp.Or(record, &loadedRecord{storedRecord: storedRecord{publicKey: s.key.PublicKey()}})
 	checked.stepFileStep = s.stepFile.step
 	step, rollbackErr := s.volatileMark.detectRollback(checked)
@@ -222,25 +227,39 @@ func (s *Signer) getRecordOrZero() storedRecord {
 // HasRecord reports whether a usable record exists.
 func (s *Signer) HasRecord() bool { return s.record.Load() != nil }
 
-// ListUnreadableBodies returns the paths of the bodies that returned EIO and may still be needed.
-func (s *Signer) ListUnreadableBodies() []string { return s.bodies.listUnreadablePaths() }
-
-// IsRecordReadableAgain reports whether Open would now find the record, its high-water mark or
-// one of its bodies, which returned EIO and has not been replaced since.
-func (s *Signer) IsRecordReadableAgain() bool {
-	paths := s.ListUnreadableBodies()
-	if s.markFile.isUnreadable.Load() {
-		paths = append(paths, s.markFile.path)
+// Maintain must be called every MaintenanceInterval while the Signer serves a node. It never delays Execute.
+func (s *Signer) Maintain() error {
+	if s.isRecordReadableAgain() {
+		return ErrReadableAgain
 	}
-	for _, path := range paths {
-		if _, err := vfs.ReadFile(s.recordFile.fs, path); err == nil || errors.Is(err, os.ErrNotExist) {
+	if err := s.syncMark(); err != nil {
+		return fmt.Errorf("sync the high-water mark of the signing record: %w", err)
+	}
+	return nil
+}
+
+// LogFindings reports what the restore detectors found in Open, and which of them cannot work.
+func (s *Signer) LogFindings(logger *slog.Logger) {
+	// Without the mark, a block-level image of the data directory looks like a power loss.
+	if err := s.markFile.accessErr; err != nil {
+		logger.Warn("the high-water mark is not writable, so a restored volume image is not detected; set signing_mark", "error", err)
+	}
+	if s.defect != nil {
+		logger.Error("the signing record may lack votes, so a validator signs nothing before a fence", "error", s.defect)
+	}
+}
+
+// isRecordReadableAgain reports whether Open would now find the record or its high-water mark, which returned EIO and has not been replaced since.
+func (s *Signer) isRecordReadableAgain() bool {
+	if s.markFile.isUnreadable.Load() {
+		if _, err := vfs.ReadFile(s.recordFile.fs, s.markFile.path); err == nil || errors.Is(err, os.ErrNotExist) {
 			return true
 		}
 	}
 	if s.HasRecord() || !errors.Is(s.defect, syscall.EIO) {
 		return false
 	}
-	_, err := ReadRecord(s.recordFile.fs, s.bodies.directory)
+	_, err := ReadRecord(s.recordFile.fs, s.directory)
 	return err == nil
 }
 
@@ -250,144 +269,9 @@ func (s *Signer) Defect() error { return s.defect }
 // Record returns the durable record. The caller must not modify its ballots or lock.
 func (s *Signer) Record() Record { return s.getRecordOrZero().Record }
 
-// Sign makes ballot durable and returns its signature. Its height, round and type must exceed
-// those of the last signed ballot, or ballot must be in Record.Ballots. A new precommit requires
-// lock, its prevote certificate, which is stored in the same write; other types ignore lock.
-// After an I/O error the ballot counts as not signed, and Sign may be called again.
-func (s *Signer) Sign(ballot protocol.Ballot, lock *protocol.Certificate) (protocol.Signature, error) {
-	if err := s.recordBallots(lock, ballot); err != nil {
-		return protocol.Signature{}, err
-	}
-	return s.key.Sign(ballot.ComputeDigest(s.genesis)), nil
-}
-
-// SignAndLock is Sign for the prevote that lock certifies. The same write records the precommit, whose
-// Sign then needs no fsync. If lock has an entry for selfIndex, the stored copy gets the prevote's signature there.
-func (s *Signer) SignAndLock(lock protocol.Certificate, selfIndex uint16) (protocol.Signature, error) {
-	signature, precommit := s.key.Sign(lock.ComputeDigest(s.genesis)), lock.Ballot
-	precommit.Type, lock.Signatures = protocol.VotePrecommit, slices.Clone(lock.Signatures)
-	for index, entry := range lock.Signatures {
-		if entry.ValidatorIndex == selfIndex {
-			lock.Signatures[index].Signature = signature
-		}
-	}
-	if err := s.recordBallots(&lock, lock.Ballot, precommit); err != nil {
-		return protocol.Signature{}, err
-	}
-	return signature, nil
-}
-
-// recordBallots makes ballots of one height durable with one write, unless the first is already recorded.
-func (s *Signer) recordBallots(lock *protocol.Certificate, ballots ...protocol.Ballot) (err error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record, ballot := s.record.Load(), ballots[0]
-	switch {
-	case record == nil || record.IsStale:
-		return fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
-	case ballot.Height <= record.FenceHeight:
-		return fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
-	case slices.Contains(record.Ballots, ballot):
-		return nil
-	}
-	updated := *record
-	for _, ballot := range ballots {
-		if updated, err = updated.withBallot(ballot, lock); err != nil {
-			return err
-		}
-	}
-	return s.storeRecord(updated)
-}
-
-// Covers reports whether the record or the fence accounts for a signature of this key on ballot.
-// If not, the disk is outdated or a second process holds the key.
-func (s *Signer) Covers(ballot protocol.Ballot) bool {
-	record := s.Record()
-	return !record.conflictsWith(ballot) && (ballot.Height <= record.FenceHeight || record.mayHaveHeld(ballot))
-}
-
-// MarkStale durably forbids signing until SetFence or OverrideFence. The proof that the record
-// lacks a vote may not be available again after a crash.
-func (s *Signer) MarkStale() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record := s.getRecordOrZero()
-	record.IsStale = true
-	return s.storeRecord(record)
-}
-
-// SetFence durably forbids signing at or below height. It creates a missing record, ends an
-// override and never lowers the fence.
-func (s *Signer) SetFence(height uint64) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record := s.getRecordOrZero()
-	record.FenceHeight, record.IsOverridden, record.IsStale = max(record.FenceHeight, height), false, false
-	return s.storeRecord(record)
-}
-
-// OverrideFence durably clears the fence and creates a missing record. Recorded ballots still
-// bind; the operator accepts the risk of contradicting forgotten ones.
-func (s *Signer) OverrideFence() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record := s.getRecordOrZero()
-	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight, minClearedFenceHeight)
-	record.FenceHeight, record.IsOverridden, record.IsStale = 0, true, false
-	if err := s.markFile.checkOverride(record.Record); err != nil {
-		return err
-	}
-	return s.storeOverride(record, false)
-}
-
-// storeOverride is storeRecord for a record that was just overridden. The caller holds writeMutex.
-func (s *Signer) storeOverride(record storedRecord, discardsVotes bool) error {
-	if err := s.storeRecord(record); err != nil {
-		return err
-	}
-	return s.volatileMark.applyOverride(s.getRecordOrZero(), discardsVotes)
-}
-
-// WasOverridden reports whether the record has ever been overridden, even if Record.IsOverridden has ended.
-func (s *Signer) WasOverridden() bool { return s.getRecordOrZero().clearedFenceHeight != 0 }
-
-// DiscardVotes is OverrideFence that also forgets the recorded ballots, lock and bodies, so that the
-// key can sign their heights again. The operator abandons the blocks that they belong to.
-func (s *Signer) DiscardVotes() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if err := s.markFile.checkOverride(Record{}); err != nil {
-		return err
-	}
-	// SaveBlock ignores the heights below a saved body.
-	if err := s.bodies.discardBlocks(); err != nil {
-		return fmt.Errorf("discard block bodies: %w", err)
-	}
-	// If the record was lost, only a volatile mark has the abandoned height.
-	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.getHighestHeight(), minClearedFenceHeight)
-	return s.storeOverride(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight}, true)
-}
-
-// SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the
-// bodies of lower heights, so the parent must already be durable in the block log. Saving a block
-// again, or one below the highest saved height, does nothing.
-func (s *Signer) SaveBlock(block *protocol.Block) error {
-	if err := s.bodies.saveBlock(block); err != nil {
-		return fmt.Errorf("save block body of height %d: %w", block.Header.Height, err)
-	}
-	return nil
-}
-
-// LoadBlocks returns the saved blocks of height. It omits a torn or corrupt body, which the
-// caller must obtain from a peer.
-func (s *Signer) LoadBlocks(height uint64) ([]*protocol.Block, error) {
-	return s.bodies.loadBlocks(height)
-}
-
 // Close waits for writes in progress and releases the directory. It moves the record to a new
 // file, so that a backup of the running node is detected even if it is restored in place.
 func (s *Signer) Close() error {
-	s.bodies.close()
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.isClosed {

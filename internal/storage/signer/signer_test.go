@@ -48,21 +48,45 @@ func newLock(ballot protocol.Ballot, signatureCount int) *protocol.Certificate {
 	return &protocol.Certificate{Ballot: ballot, Signatures: make([]protocol.CertificateSignature, signatureCount)}
 }
 
+func (s *Signer) setFence(height uint64) error {
+	_, err := s.Execute(Request{Fence: &height})
+	return err
+}
+
+// getSignature returns the first signature of the reply to request.
+func (s *Signer) getSignature(request Request) (protocol.Signature, error) {
+	reply, err := s.Execute(request)
+	if len(reply.Signatures) == 0 {
+		return protocol.Signature{}, err
+	}
+	return reply.Signatures[0], err
+}
+
+func (s *Signer) signBallot(ballot protocol.Ballot, lock *protocol.Certificate) (protocol.Signature, error) {
+	return s.getSignature(Request{Ballots: []protocol.Ballot{ballot}, Lock: lock})
+}
+
+func (s *Signer) signAndLock(lock protocol.Certificate, validatorIndex uint16) (protocol.Signature, error) {
+	precommit := lock.Ballot
+	precommit.Type = protocol.VotePrecommit
+	return s.getSignature(Request{Ballots: []protocol.Ballot{lock.Ballot, precommit}, Lock: &lock, ValidatorIndex: validatorIndex})
+}
+
 // signBallot uses larger locks in later rounds, so that the record outgrows its slots.
 func signBallot(signer *Signer, ballot protocol.Ballot) error {
-	_, err := signer.Sign(ballot, newLock(ballot, 3+100*int(ballot.Round)))
+	_, err := signer.signBallot(ballot, newLock(ballot, 3+100*int(ballot.Round)))
 	return err
 }
 
 func TestSignEnforcesOrder(t *testing.T) {
 	_, signer := createSigner(t)
 	prevote := newBallot(5, 1, protocol.VotePrevote, 1)
-	signature, err := signer.Sign(prevote, nil)
+	signature, err := signer.signBallot(prevote, nil)
 	require.NoError(t, err)
 	require.True(t, testKey.PublicKey().Verify(prevote.ComputeDigest(testGenesis), signature))
 	require.NoError(t, signBallot(signer, newBallot(5, 1, protocol.VoteTimeout, 0)))
 
-	repeated, err := signer.Sign(prevote, nil)
+	repeated, err := signer.signBallot(prevote, nil)
 	require.NoError(t, err)
 	require.Equal(t, signature, repeated)
 	otherVersion := prevote
@@ -78,7 +102,7 @@ func TestSignEnforcesOrder(t *testing.T) {
 func TestPrecommitRequiresItsLock(t *testing.T) {
 	_, signer := createSigner(t)
 	for _, lock := range []*protocol.Certificate{nil, newLock(newBallot(5, 0, 0, 1), 3), newLock(newBallot(5, 1, 0, 2), 3)} {
-		_, err := signer.Sign(newBallot(5, 1, protocol.VotePrecommit, 1), lock)
+		_, err := signer.signBallot(newBallot(5, 1, protocol.VotePrecommit, 1), lock)
 		require.ErrorIs(t, err, ErrMissingLock)
 	}
 }
@@ -115,12 +139,12 @@ func TestRestoredBackupDoesNotCoverLaterVote(t *testing.T) {
 	require.NoError(t, signBallot(signer, forgotten))
 
 	restored := openSigner(t, backup)
-	require.True(t, restored.Covers(recorded))
-	require.True(t, restored.Covers(newBallot(4, 3, protocol.VotePrecommit, 1)))
-	require.False(t, restored.Covers(forgotten))
-	require.NoError(t, restored.SetFence(7))
-	require.True(t, restored.Covers(forgotten))
-	require.False(t, restored.Covers(newBallot(5, 0, protocol.VotePrevote, 2)))
+	require.True(t, restored.Record().Covers(recorded))
+	require.True(t, restored.Record().Covers(newBallot(4, 3, protocol.VotePrecommit, 1)))
+	require.False(t, restored.Record().Covers(forgotten))
+	require.NoError(t, restored.setFence(7))
+	require.True(t, restored.Record().Covers(forgotten))
+	require.False(t, restored.Record().Covers(newBallot(5, 0, protocol.VotePrevote, 2)))
 	require.ErrorIs(t, signBallot(restored, newBallot(5, 1, protocol.VotePrevote, 2)), ErrFenced)
 }
 
@@ -130,8 +154,8 @@ func TestFenceAndOverrideAreDurable(t *testing.T) {
 	require.False(t, signer.HasRecord())
 	require.NoError(t, signer.Defect())
 	require.ErrorIs(t, signBallot(signer, newBallot(9, 0, protocol.VotePrevote, 1)), ErrFenced)
-	require.NoError(t, signer.SetFence(7))
-	require.NoError(t, signer.SetFence(3))
+	require.NoError(t, signer.setFence(7))
+	require.NoError(t, signer.setFence(3))
 	fs.Crash(0)
 
 	signer = openSigner(t, fs)
@@ -182,7 +206,7 @@ func BenchmarkRecordWrite(b *testing.B) {
 func BenchmarkSign(b *testing.B) {
 	signer, err := Open(vfs.OS, b.TempDir(), filepath.Join(b.TempDir(), markPath), testKey, testGenesis)
 	require.NoError(b, err)
-	require.NoError(b, signer.SetFence(0))
+	require.NoError(b, signer.setFence(0))
 	for height := uint64(1); b.Loop(); height++ {
 		require.NoError(b, signBallot(signer, newBallot(height, 1, protocol.VotePrecommit, 1)))
 	}
@@ -195,7 +219,7 @@ func TestPrevoteThatCompletesItsCertificateSharesOneSyncWithThePrecommit(t *test
 	require.NoError(t, signer.OverrideFence())
 	syncCount, lock := fs.SyncCount(), newLock(precommit, 3)
 	lock.Signatures[1].ValidatorIndex, lock.Signatures[2].ValidatorIndex = 2, 3
-	signature, err := signer.SignAndLock(*lock, 2)
+	signature, err := signer.signAndLock(*lock, 2)
 	require.NoError(t, errors.Join(err, signBallot(signer, precommit)))
 	require.Equal(t, syncCount+1, fs.SyncCount())
 	require.True(t, testKey.PublicKey().Verify(prevote.ComputeDigest(testGenesis), signature))
@@ -205,7 +229,7 @@ func TestPrevoteThatCompletesItsCertificateSharesOneSyncWithThePrecommit(t *test
 	lock.Signatures[1].Signature = signature
 	require.Equal(t, lock, recovered.Lock)
 
-	signature, err = signer.SignAndLock(*newLock(newBallot(1, 0, protocol.VotePrevote, 2), 1), 0)
+	signature, err = signer.signAndLock(*newLock(newBallot(1, 0, protocol.VotePrevote, 2), 1), 0)
 	require.ErrorIs(t, err, ErrConflict)
 	require.Zero(t, signature)
 }
@@ -214,7 +238,7 @@ func TestFailedWriteReleasesNoSignatureThroughTheLock(t *testing.T) {
 	fs, signer := createSigner(t)
 	lock := newLock(newBallot(1, 0, protocol.VotePrevote, 1), 1)
 	fs.FailAfter(0)
-	signature, err := signer.SignAndLock(*lock, 0)
+	signature, err := signer.signAndLock(*lock, 0)
 	require.ErrorIs(t, err, memfs.ErrInjected)
 	require.Zero(t, signature)
 	require.Zero(t, lock.Signatures[0].Signature)

@@ -78,7 +78,7 @@ func TestInPlaceRestoreAfterAPowerLossIsDetected(t *testing.T) {
 		for seed := range uint64(10) {
 			fs, signer := createSigner(t)
 			backup := fs.Clone()
-			require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark(), signBallot(signer, newPrevote(2))))
+			require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.syncMark(), signBallot(signer, newPrevote(2))))
 			fs.Crash(seed)
 			method.applyTo(t, fs, backup)
 			require.ErrorIs(t, openSigner(t, fs).Defect(), ErrRestored)
@@ -147,8 +147,8 @@ func TestUnwritableMarkDoesNotStopSigning(t *testing.T) {
 		require.NoError(t, CreateRecord(fs, signerDirectory, testKey.PublicKey()))
 		for height := range uint64(2) {
 			signer := openSigner(t, fs)
-			require.ErrorIs(t, signer.MarkAccessError(), cause)
-			require.NoError(t, errors.Join(signBallot(signer, newPrevote(height+1)), signer.SyncMark(), signer.Close()))
+			require.ErrorIs(t, signer.markFile.accessErr, cause)
+			require.NoError(t, errors.Join(signBallot(signer, newPrevote(height+1)), signer.syncMark(), signer.Close()))
 		}
 	}
 }
@@ -158,7 +158,7 @@ func TestCrashInOverrideDoesNotLookLikeARestore(t *testing.T) {
 		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 			for seed := range uint64(10) {
 				fs, signer := createSigner(t)
-				require.NoError(t, errors.Join(signBallot(signer, newPrevote(5)), signer.SetFence(7), signer.SyncMark()))
+				require.NoError(t, errors.Join(signBallot(signer, newPrevote(5)), signer.setFence(7), signer.syncMark()))
 				fs.FailAfter(operationCount)
 				isComplete = override(signer) == nil
 				fs.Crash(seed)

@@ -15,7 +15,7 @@ const runtimeDirectory = "/run"
 
 func openWithVolatileMark(t *testing.T, fs vfs.FS) *Signer {
 	t.Helper()
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, runtimeDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, runtimeDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	return signer
 }
@@ -44,7 +44,7 @@ func TestImageRestoredWithoutARebootIsDetected(t *testing.T) {
 		signer = openWithVolatileMark(t, image)
 		require.ErrorIs(t, signBallot(signer, newPrevote(6)), ErrFenced)
 		require.NoError(t, signer.Close())
-		require.EqualValues(t, 5, openSigner(t, image).GetForgottenCommitHeight(), "a command has no runtime directory")
+		require.EqualValues(t, 5, openSigner(t, image).getForgottenCommitHeight(), "a command has no runtime directory")
 	}
 }
 
@@ -155,7 +155,7 @@ func TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark(t *testing.T) {
 	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(9)))
 	copyRuntimeDirectory(t, fs, fileCopy)
 	require.NoError(t, openWithVolatileMark(t, fileCopy).Close())
-	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).getForgottenCommitHeight())
 }
 
 func TestRestartAfterAbandoningBlocksWithoutARecordIsNotFenced(t *testing.T) {
@@ -180,7 +180,7 @@ func moveImageFromBeforeUpgrade(t *testing.T, unitDirectory string) error {
 	require.NoError(t, errors.Join(fs.MkdirAll(unitDirectory), CreateRecord(fs, signerDirectory, testKey.PublicKey())))
 	signAsRelease4(t, fs, newPrevote(5))
 	image := fs.CloneImage()
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, unitDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, unitDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, signBallot(signer, newPrevote(6)))
 	destinationID, err := openSigner(t, image.Clone()).PrepareMove()
@@ -206,7 +206,7 @@ func TestCommandDetectsAnImageThatNamesAnEarlierRuntimeDirectory(t *testing.T) {
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, errors.Join(signer.Close(), fs.MkdirAll(newDirectory)))
 	image := fs.CloneImage()
-	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	signer, err := openWithRuntimeDirectory(fs, signerDirectory, markPath, newDirectory, testKey, testGenesis)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
 	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)

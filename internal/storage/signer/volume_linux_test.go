@@ -37,7 +37,7 @@ func TestOverwriteAfterAPowerLossIsDetectedOnRealFileSystems(t *testing.T) {
 			require.NoError(t, err)
 			defer signer.Close()
 			backup := filepath.Join(t.TempDir(), "record")
-			require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark(),
+			require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.syncMark(),
 				exec.CommandContext(t.Context(), "cp", "-a", home+recordPath, backup).Run(), signBallot(signer, newPrevote(2))))
 
 			intactHome, _ := mountImageCopy(t, image, options)

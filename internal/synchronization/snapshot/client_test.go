@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
@@ -100,7 +101,7 @@ func TestSigningRecordIsMarkedStaleIfItMayLackVotes(t *testing.T) {
 			node.settings.AllowSnapshots = testCase.skipsBlocks
 			if testCase.lastSignedHeight > 0 {
 				record := node.openSigner(t, from)
-				_, err := record.Sign(protocol.Ballot{Version: 3, Height: testCase.lastSignedHeight, Type: protocol.VoteTimeout}, nil)
+				_, err := record.Execute(signer.Request{Ballots: []protocol.Ballot{{Version: 3, Height: testCase.lastSignedHeight, Type: protocol.VoteTimeout}}})
 				require.NoError(t, err)
 				require.NoError(t, record.Close())
 			}

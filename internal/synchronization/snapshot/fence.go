@@ -16,7 +16,7 @@ func CheckOwnVote(transitions protocol.TransitionChain, keySigner *signer.Signer
 	if !isValidator {
 		return nil
 	}
-	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !keySigner.Covers(vote.Ballot) {
+	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !keySigner.Record().Covers(vote.Ballot) {
 		return markRecordStale(keySigner)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/bodies"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 )
@@ -216,12 +217,18 @@ func (s *simulation) checkDurability(p *process, ballot protocol.Ballot) {
 	disk := p.host.disk.CloneDurable()
 	recovered, err := signer.Open(disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), p.host.key, s.ledger.system.Genesis)
 	requireNoError(err)
-	bodies, err := recovered.LoadBlocks(ballot.Height)
+	store, err := bodies.Open(disk, config.SignerDirectory(homeDirectory), 0)
+	requireNoError(err)
+	blocks, err := store.LoadBlocks(ballot.Height)
 	requireNoError(err)
 	log, err := blocklog.Open(disk, config.BlocksDirectory(homeDirectory), s.getLogOptions())
 	requireNoError(err)
 
-	hasBody := slices.ContainsFunc(bodies, func(block *protocol.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })
+	hasBody := slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })
+	// A vote can return from the signer after its block has moved to the log.
+	if committed, err := log.ReadHeader(ballot.Height); err == nil && committed.Header.ComputeHash() == ballot.BlockHash {
+		hasBody = true
+	}
 	var missing string
 	switch record := recovered.Record(); {
 	case !slices.Contains(record.Ballots, ballot):

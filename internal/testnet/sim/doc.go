@@ -30,6 +30,7 @@
 //     voted, also from a lost disk.
 //   - fresh_start: a restarted validator answers clients only within one height of the network's at
 //     its start.
+//   - no_disk_on_event_loop: the replica neither reads nor writes a file, except in its tasks.
 //   - no_failure, no_panic, justified_halt, well_formed_messages: a correct node stops only for an
 //     injected cause, and its messages decode.
 //   - no_censorship: a transaction is excluded as disputed only if correct validators disagree on

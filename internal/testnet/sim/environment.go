@@ -46,7 +46,8 @@ func (p *process) updateTimer() {
 func (p *process) RunAsync(task effect.Run, done func(error)) {
 	p.chargeTask(task, func() {
 		p.scheduleEvent(p.drawWorkDelay(), func() {
-			err := task.Work()
+			var err error
+			p.allowDiskAccess(func() { err = task.Work() })
 			duration := p.drawWorkDelay() + p.takeSyncTime() + time.Duration(p.blockSize)*p.simulation.plan.workTimePerTransaction
 			p.scheduleEvent(duration, func() { done(err) })
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 )
 
@@ -204,7 +205,7 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 				s.votes.findSent(restored, protocol.Ballot{Version: forgotten.Version, Height: forgotten.Height, Round: forgotten.Round, Type: protocol.VoteTimeout}) != nil
 		}, func() {
 			injectMessage(s.hosts[1], restored, wire.HelloReply{Nonce: restored.process.nonce, Height: forgotten.Height - 1, LastVote: forgotten})
-			isStale = restored.process.signer.Record().IsStale
+			s.scheduleAfter(2*maxSignerLatency, func() { isStale = restored.process.signer.Record().IsStale })
 		})
 		runScenario(t, s)
 		require.True(t, isStale)
@@ -222,10 +223,10 @@ func TestRolledBackValidatorWithholdsItsUnsentConfirmation(t *testing.T) {
 				prevote.Type = protocol.VotePrevote
 				// The validator stops between recording its prevote and sending it.
 				s.scheduleAfter(400*time.Millisecond, func() {
-					blocks, err := source.process.signer.LoadBlocks(prevote.Height)
+					blocks, err := source.process.bodies.LoadBlocks(prevote.Height)
 					require.NoError(t, err)
-					require.NoError(t, rolledBack.process.signer.SaveBlock(blocks[0]))
-					_, err = rolledBack.process.signer.Sign(prevote, nil)
+					require.NoError(t, rolledBack.process.bodies.SaveBlock(blocks[0]))
+					_, err = rolledBack.process.signer.Execute(signer.Request{Ballots: []protocol.Ballot{prevote}})
 					require.NoError(t, err)
 					s.killHost(rolledBack, 0)
 					s.installBuild(rolledBack, newBuild(s.plan.genesisVersion))

@@ -43,6 +43,13 @@ func (fs *FS) SyncCount() int {
 	return fs.syncCount
 }
 
+// AccessCount returns the number of all calls on the file system and its files, including reads.
+func (fs *FS) AccessCount() int {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.accessCount
+}
+
 func (fs *FS) countOperation() error {
 	if fs.operationCount == fs.failureStart {
 		return ErrInjected

@@ -26,6 +26,7 @@ type FS struct {
 	generation     int
 	operationCount int
 	syncCount      int
+	accessCount    int
 	failureStart   int
 	capacity       int64
 }
@@ -98,6 +99,7 @@ func (fs *FS) applyLinks(links ...link) {
 func (fs *FS) runLocked(operation, path string, action func() error) error {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	fs.accessCount++
 	if err := action(); err != nil {
 		return &os.PathError{Op: operation, Path: path, Err: err}
 	}

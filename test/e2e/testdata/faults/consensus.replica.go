@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/execution"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
@@ -17,7 +16,7 @@ import (
 	"nerova.example/ledger/protocol/reference"
 )
 
-func (r *Replica) broadcastOwnVote(vote protocol.Vote, message wire.Message) {
+func (r *Replica) broadcastOwnVote(height *heightState, vote protocol.Vote, message wire.Message) {
 	if vote.Type == protocol.VotePrevote || vote.Type == protocol.VotePrecommit {
 		switch release.Fault {
 		case "other-block":
@@ -28,12 +27,12 @@ func (r *Replica) broadcastOwnVote(vote protocol.Vote, message wire.Message) {
 			r.sendMessage(r.signOtherBlock(vote, vote.Version), r.current.OtherKeys()...)
 		}
 	}
-	r.broadcastOwnVoteWithoutFault(vote, message)
+	r.broadcastOwnVoteWithoutFault(height, vote, message)
 }
 
-func (r *Replica) castVote(cast consensus.CastVote) {
-	if release.Fault != "withheld-votes" || cast.Ballot.Type == protocol.VoteTimeout {
-		r.castVoteWithoutFault(cast)
+func (r *Replica) castVote(ballot protocol.Ballot, lock *protocol.Certificate) {
+	if release.Fault != "withheld-votes" || ballot.Type == protocol.VoteTimeout {
+		r.castVoteWithoutFault(ballot, lock)
 	}
 }
 
@@ -86,7 +85,7 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	r.builder.RecordOtherBlock()
 	id, shards := r.builder.PublishUnchecked(transactions)
 	r.perform(shards)
-	r.sendProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{id}})
+	r.requestProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{id}})
 	r.logger.Info("injected a fault", "height", r.current.Height())
 	return header.ComputeHash()
 }

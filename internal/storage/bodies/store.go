@@ -1,4 +1,8 @@
-package signer
+// Package bodies keeps the blocks that a validator votes on until their height commits, so that a
+// restart of any number of validators cannot lose a block that one of them has locked.
+//
+// The package starts no goroutine and reads no clock. docs/specification/disk-formats.md describes its files.
+package bodies
 
 import (
 	"encoding/binary"
@@ -33,9 +37,10 @@ type bodyID struct {
 	hash protocol.Hash
 }
 
-// bodyStore keeps one block in each of the files body-0, body-1 and so on. It overwrites the
+// Store keeps one block in each of the files body-0, body-1 and so on. It overwrites the
 // files of committed heights, so a save usually allocates no disk space and syncs no directory.
-type bodyStore struct {
+// It is safe for concurrent use.
+type Store struct {
 	fs        vfs.FS
 	directory string
 
@@ -71,12 +76,22 @@ func decodeBody(contents []byte) *protocol.Block {
 	return block
 }
 
-func (s *bodyStore) getPath(index int) string {
+func (s *Store) getPath(index int) string {
 	return filepath.Join(s.directory, "body-"+strconv.Itoa(index))
 }
 
+// Open loads the bodies in directory, which the caller has locked. signedHeight is that of the
+// last signed ballot, at which a file that returns EIO may still be needed.
+func Open(fs vfs.FS, directory string, signedHeight uint64) (*Store, error) {
+	s := &Store{fs: fs, directory: directory}
+	if err := s.recoverFiles(signedHeight); err != nil {
+		return nil, fmt.Errorf("recover block bodies: %w", err)
+	}
+	return s, nil
+}
+
 // recoverFiles writes each readable body again, because a killed process may not have synced it.
-func (s *bodyStore) recoverFiles(signedHeight uint64) error {
+func (s *Store) recoverFiles(signedHeight uint64) error {
 	for index := range maxBodyFileCount {
 		contents, err := vfs.ReadFile(s.fs, s.getPath(index))
 		if errors.Is(err, os.ErrNotExist) {
@@ -101,7 +116,7 @@ func (s *bodyStore) recoverFiles(signedHeight uint64) error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *bodyStore) writeFile(index int, contents []byte, mode vfs.OpenMode) error {
+func (s *Store) writeFile(index int, contents []byte, mode vfs.OpenMode) error {
 	file, err := s.fs.Open(s.getPath(index), mode)
 	if err != nil {
 		return err
@@ -109,8 +124,8 @@ func (s *bodyStore) writeFile(index int, contents []byte, mode vfs.OpenMode) err
 	return errors.Join(vfs.WriteDurably(file, contents, 0), file.Close())
 }
 
-// discardBlocks removes the last file first, because recovery stops at a missing one.
-func (s *bodyStore) discardBlocks() error {
+// DiscardBlocks removes all bodies, so that lower heights can be saved again. It removes the last file first, because recovery stops at a missing one.
+func (s *Store) DiscardBlocks() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; len(s.files) > 0; s.files = s.files[:len(s.files)-1] {
@@ -122,7 +137,16 @@ func (s *bodyStore) discardBlocks() error {
 	return nil
 }
 
-func (s *bodyStore) saveBlock(block *protocol.Block) error {
+// SaveBlock makes block durable before it is voted on. It discards the bodies of lower heights, so the parent must
+// already be durable in the block log. Saving a block again, or one below the highest saved height, does nothing.
+func (s *Store) SaveBlock(block *protocol.Block) error {
+	if err := s.saveBlock(block); err != nil {
+		return fmt.Errorf("save block body of height %d: %w", block.Header.Height, err)
+	}
+	return nil
+}
+
+func (s *Store) saveBlock(block *protocol.Block) error {
 	id := computeBodyID(block)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -152,9 +176,9 @@ func (s *bodyStore) saveBlock(block *protocol.Block) error {
 	return nil
 }
 
-func (s *bodyStore) isObsolete(id bodyID) bool { return id.height < s.maxHeight }
+func (s *Store) isObsolete(id bodyID) bool { return id.height < s.maxHeight }
 
-func (s *bodyStore) addFile(id bodyID, contents []byte) error {
+func (s *Store) addFile(id bodyID, contents []byte) error {
 	if len(s.files) == maxBodyFileCount {
 		return fmt.Errorf("%s already holds the maximum of %d bodies", s.directory, maxBodyFileCount)
 	}
@@ -170,7 +194,7 @@ func (s *bodyStore) addFile(id bodyID, contents []byte) error {
 
 // removeExcessFile removes at most one file, which bounds the delay of a save. It syncs the
 // directory so that the file numbers have no gap after a crash.
-func (s *bodyStore) removeExcessFile() error {
+func (s *Store) removeExcessFile() error {
 	lastIndex := len(s.files) - 1
 	if lastIndex < retainedBodyFileCount || !s.isObsolete(s.files[lastIndex]) {
 		return nil
@@ -182,7 +206,8 @@ func (s *bodyStore) removeExcessFile() error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *bodyStore) loadBlocks(height uint64) ([]*protocol.Block, error) {
+// LoadBlocks returns the saved blocks of height. It omits a torn or corrupt body, which the caller must obtain from a peer.
+func (s *Store) LoadBlocks(height uint64) ([]*protocol.Block, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var blocks []*protocol.Block
@@ -203,7 +228,8 @@ func (s *bodyStore) loadBlocks(height uint64) ([]*protocol.Block, error) {
 	return blocks, nil
 }
 
-func (s *bodyStore) listUnreadablePaths() (paths []string) {
+// ListUnreadablePaths returns the files that returned EIO and may still be needed.
+func (s *Store) ListUnreadablePaths() (paths []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, id := range s.files {
@@ -214,8 +240,18 @@ func (s *bodyStore) listUnreadablePaths() (paths []string) {
 	return paths
 }
 
-func (s *bodyStore) close() {
+// IsReadableAgain reports whether Open would now find a body that returned EIO and has not been replaced since.
+func (s *Store) IsReadableAgain() bool {
+	return slices.ContainsFunc(s.ListUnreadablePaths(), func(path string) bool {
+		_, err := vfs.ReadFile(s.fs, path)
+		return err == nil || errors.Is(err, os.ErrNotExist)
+	})
+}
+
+// Close waits for a save in progress, and refuses later ones.
+func (s *Store) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	return nil
 }

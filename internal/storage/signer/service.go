@@ -1,0 +1,144 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// The reasons for which a Service refuses a request. Nothing of a refused request is stored.
+var (
+	ErrFenced      = errors.New("signing is fenced")
+	ErrConflict    = errors.New("ballot conflicts with a signed ballot")
+	ErrRegression  = errors.New("ballot precedes the last signed ballot")
+	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
+)
+
+// ErrUnavailable means that a request or its reply was lost, so the request may or may not have been executed. The
+// caller keeps following the chain without voting, and repeats the request. A Signer in the same process never returns it.
+var ErrUnavailable = errors.New("the signer is unavailable")
+
+// Service is all that a running validator needs from the owner of its voting key, signing record and lock.
+type Service interface {
+	// Execute applies request atomically, with at most one write of the record, and replies once that is durable.
+	// Repeating the last request returns the same reply. It blocks, so the event loop must not call it.
+	Execute(request Request) (Reply, error)
+}
+
+// Request changes the signing record. Its parts apply in the order of the fields. The zero value only reads the State.
+type Request struct {
+	// Fence, unless it is nil, forbids signing at or below that height. It creates a missing
+	// record, clears the stale flag, ends an override and never lowers the fence.
+	Fence *uint64
+	// MarksStale forbids signing until the next fence or override.
+	MarksStale bool
+	// Ballots are of one height and of distinct types, and ascend by round and type. Each must follow the last signed ballot, or be in Record.Ballots.
+	Ballots []protocol.Ballot
+	// Lock is the prevote certificate of the precommit in Ballots. If Ballots also holds that prevote, the stored copy
+	// gets its signature at ValidatorIndex. So the prevote that completes a certificate shares an fsync with the precommit.
+	Lock           *protocol.Certificate
+	ValidatorIndex uint16
+}
+
+// Reply answers a Request.
+type Reply struct {
+	// Signatures has one entry for each of Request.Ballots.
+	Signatures []protocol.Signature
+	State      State
+}
+
+// State is the signing record with the verdict of the restore detectors. The caller must not modify its ballots or lock.
+type State struct {
+	Record
+	// HasRecord is false if the record is missing, unreadable or corrupt. Nothing is signed until a fence or an override.
+	HasRecord bool
+	// IsUnconfirmedCopy means that the record is a copy from before a first start, and has not been written since.
+	// It is intact if its network is only being founded. The caller decides that, with a fence or the stale flag.
+	IsUnconfirmedCopy bool
+	// WasOverridden stays true after Record.IsOverridden has ended.
+	WasOverridden bool
+}
+
+// ChangesFence reports whether the request sets the fence or the stale flag.
+func (r Request) ChangesFence() bool { return r.Fence != nil || r.MarksStale }
+
+// ApplyFence returns the state after the fence and the stale flag of request.
+func (s State) ApplyFence(request Request) State {
+	if request.ChangesFence() {
+		s.Record, s.HasRecord, s.IsUnconfirmedCopy = s.withFence(request), true, false
+	}
+	return s
+}
+
+func (r Record) withFence(request Request) Record {
+	if request.Fence != nil {
+		r.FenceHeight, r.IsOverridden, r.IsStale = max(r.FenceHeight, *request.Fence), false, false
+	}
+	r.IsStale = r.IsStale || request.MarksStale
+	return r
+}
+
+// GetState returns the durable state. It never waits for the disk.
+func (s *Signer) GetState() State {
+	record := s.record.Load()
+	if record == nil {
+		return State{}
+	}
+	return State{Record: record.Record, HasRecord: true, IsUnconfirmedCopy: record.isUnconfirmedCopy, WasOverridden: record.clearedFenceHeight != 0}
+}
+
+// Execute implements Service. After an I/O error the ballots count as not signed, and the request may be repeated.
+func (s *Signer) Execute(request Request) (Reply, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record, isChanged := s.getRecordOrZero(), request.ChangesFence()
+	record.Record = record.withFence(request)
+	if len(request.Ballots) > 0 && (record.IsStale || (!s.HasRecord() && !isChanged)) {
+		return Reply{}, fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
+	}
+	lock, signatures := request.Lock, make([]protocol.Signature, len(request.Ballots))
+	for index, ballot := range request.Ballots {
+		if ballot.Height <= record.FenceHeight {
+			return Reply{}, fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
+		}
+		if first := request.Ballots[0]; ballot.Height != first.Height {
+			return Reply{}, fmt.Errorf("one request holds the %s and the %s, expected one height", describeBallot(first), describeBallot(ballot))
+		}
+		if !slices.Contains(record.Ballots, ballot) {
+			updated, err := record.withBallot(ballot, lock)
+			if err != nil {
+				return Reply{}, err
+			}
+			record, isChanged = updated, true
+		}
+		signatures[index] = s.key.Sign(ballot.ComputeDigest(s.genesis))
+		if lock != nil && lock.Ballot == ballot {
+			lock = completeLock(*lock, request.ValidatorIndex, signatures[index])
+		}
+	}
+	if isChanged {
+		if err := s.storeRecord(record); err != nil {
+			return Reply{}, err
+		}
+	}
+	return Reply{Signatures: signatures, State: s.GetState()}, nil
+}
+
+// completeLock returns a copy, so that the caller of a failed request never sees signature.
+func completeLock(lock protocol.Certificate, validatorIndex uint16, signature protocol.Signature) *protocol.Certificate {
+	lock.Signatures = slices.Clone(lock.Signatures)
+	for index, entry := range lock.Signatures {
+		if entry.ValidatorIndex == validatorIndex {
+			lock.Signatures[index].Signature = signature
+		}
+	}
+	return &lock
+}
+
+// MarkStale is Execute for Request.MarksStale. The proof that the record lacks a vote may not be available again after a crash.
+func (s *Signer) MarkStale() error {
+	_, err := s.Execute(Request{MarksStale: true})
+	return err
+}
