@@ -163,20 +163,13 @@ async function sendCopies(
   maxBlockTimeMs?: bigint,
 ): Promise<Outcomes> {
   for (const submission of submissions) submission.addCopy(pool.verified, maxBlockTimeMs);
-  try {
-    const { outcomes } = await node.callMethod("SubmitBatch", {
-      transactions: submissions.map(({ transaction }) => Buffer.from(transaction).toString("base64")),
-      // Partial outcomes must arrive before the attempt is aborted.
-      timeout_ms: Math.ceil(pool.attemptTimeoutMs * 0.8),
-      max_block_time_ms: maxBlockTimeMs?.toString(),
-    });
-    return outcomes ?? {};
-  } catch (error) {
-    // Releases before 4 reject the whole request because of the unknown field.
-    if (!(maxBlockTimeMs && error instanceof ApiError && error.status === "invalid_argument")) throw error;
-    for (const submission of submissions) submission.resolveCopy(false);
-    return sendCopies(pool, node, submissions);
-  }
+  const { outcomes } = await node.callMethod("SubmitBatch", {
+    transactions: submissions.map(({ transaction }) => Buffer.from(transaction).toString("base64")),
+    // Partial outcomes must arrive before the attempt is aborted.
+    timeout_ms: Math.ceil(pool.attemptTimeoutMs * 0.8),
+    max_block_time_ms: maxBlockTimeMs?.toString(),
+  });
+  return outcomes ?? {};
 }
 
 async function recordReceipts(

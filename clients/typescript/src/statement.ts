@@ -95,13 +95,13 @@ export async function fetchStatement(
         throw error;
       return node.callMethod("GetStatement", request);
     });
-  // Releases 1 to 3 send no header, so the page ends no later than one that a state proof has.
-  const { latest_certified_header: encodedLatest, latest_height: claimedHeight } = response;
-  const latest = await (encodedLatest
-    ? pool.verifyHeader(node, decodeBase64(encodedLatest))
-    : pool.fetchLatestHeader(node));
-  const latestHeight =
-    encodedLatest || latest.height < BigInt(claimedHeight ?? 0) ? latest.height : BigInt(claimedHeight ?? 0);
+  const encodedLatest = response.latest_certified_header;
+  requireValid(
+    encodedLatest,
+    "statement lacks latest_certified_header: upgrade a node of a release before 4",
+  );
+  const latest = await pool.verifyHeader(node, decodeBase64(encodedLatest));
+  const latestHeight = latest.height;
   requireValid(
     latestHeight >= minHeight,
     `statement ends at height ${latestHeight}, expected at least ${minHeight}`,

@@ -275,16 +275,11 @@ test("an empty statement page must advance to a valid position", async (context)
   }
 });
 
-test("a statement needs no header, which releases 1 to 3 omit", async (context) => {
+test("a statement without a header, as releases 1 to 3 send it, is rejected", async (context) => {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
-  for (const [latest_height, expected] of [
-    ["6", 7n],
-    ["99", 8n],
-  ] as const) {
-    const endpoint = await network.startNode({ latest }, { GetStatement: () => ({ latest_height }) });
-    assert.equal((await createClient(network, [endpoint]).getStatement({ address })).next.height, expected);
-  }
+  const endpoint = await network.startNode({ latest }, { GetStatement: () => ({ latest_height: "99" }) });
+  await assert.rejects(createClient(network, [endpoint]).getStatement({ address }), /release before 4/);
 });
 
 function refuseEntry(code: string): () => object {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
-	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
@@ -108,12 +107,7 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 	}
 	headExpiresAt := computeHeadExpiry(p.table.measureSkewAgainst(p.table.others, getEqualWeight))
 	for _, other := range p.table.others {
-		results := other.probeResults
-		deadline = max(deadline, results.leasedUntil)
-		// A peer that grants no leases may itself be behind, which only the block time shows.
-		if other.isConnected && other.status.Versions != nil && !other.Supports(wire.CapabilityLeases) {
-			deadline = max(deadline, min(results.confirmedAt+maxAge, headExpiresAt))
-		}
+		deadline = max(deadline, other.probeResults.leasedUntil)
 	}
 	// A validator that has just left the set has no lease yet.
 	if p.provenAt > 0 {

@@ -119,7 +119,7 @@ func TestOutgoingQuorumDoesNotProveTheHeadCurrent(t *testing.T) {
 
 func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {
 	for name, n := range map[string]*probedNode{
-		"validator": newProbedNode(t, 0, 4, 1, 2, 3), "follower": newProbedNode(t, 4, 4, 1), "follower of release 3": newProbedNode(t, 4, 3, 1),
+		"validator": newProbedNode(t, 0, 4, 1, 2, 3), "follower": newProbedNode(t, 4, 4, 1),
 	} {
 		nonce := n.sendProbe()
 		n.now += 30 * time.Second
@@ -173,16 +173,6 @@ func TestFollowerIsCurrentAlthoughTheClockOfItsSeedIsAhead(t *testing.T) {
 		n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: n.sendProbe(), Height: 10, DurationMs: 5000})
 		require.Positive(t, n.getRemainingTime(seedOffset), "the local clock agrees with the block time; seedOffset is %s", seedOffset)
 		require.Zero(t, n.getRemainingTime(seedOffset+16*time.Second), "the block time refutes the lease; seedOffset is %s", seedOffset)
-	}
-}
-
-func TestFollowerOfRelease3ComparesBlockTimeWithTheMedianClock(t *testing.T) {
-	for clockError, peerIndexes := range map[time.Duration][]int{0: {1}, -time.Hour: {1}, time.Hour: {1, 2}} {
-		n := newProbedNode(t, 4, 3, peerIndexes...)
-		n.clockError = clockError
-		n.receiveReplies(n.sendProbe(), 10, 1)
-		require.Equal(t, 4*time.Second, n.getRemainingTime(time.Second), clockError)
-		require.Zero(t, n.getRemainingTime(6*time.Second), clockError)
 	}
 }
 

@@ -63,12 +63,12 @@ func (r *Router) sendLinkQuery(now time.Duration) effect.List {
 	for _, other := range r.members {
 		switch isStable := now >= r.computeAdvertisedTime(other); {
 		case other == r.self:
-		case other.canRoute && !other.peer.Supports(wire.CapabilityLinkQueries):
+		case other.hasSession && !other.peer.Supports(wire.CapabilityLinkQueries):
 			// Only link states can show a path through release 4.
 			r.activeUntil = now + demandDuration
 		case isStable && !r.hasLink(now, other):
 			query.Nodes = append(query.Nodes, other.id)
-		case isStable && other.canRoute:
+		case isStable && other.hasSession:
 			neighbors = append(neighbors, other)
 		case !isStable && other.hasSession:
 			isConnecting = true
@@ -94,7 +94,7 @@ func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.Lin
 				r.activeUntil = now + demandDuration
 			}
 			return append(r.probeLink(now, other), r.requestUpdate(now)...)
-		case other.canRoute:
+		case other.hasSession:
 			connected = append(connected, other)
 		}
 	}
@@ -111,7 +111,7 @@ func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.Lin
 
 // probeLink tests an idle link that is in doubt. Unless a message follows, the link counts as missing.
 func (r *Router) probeLink(now time.Duration, other *node) effect.List {
-	if !r.isOnDemand || !other.canRoute || other.keepaliveSentAt != 0 && now < other.keepaliveSentAt+silenceTimeout {
+	if !r.isOnDemand || !other.hasSession || other.keepaliveSentAt != 0 && now < other.keepaliveSentAt+silenceTimeout {
 		return nil
 	}
 	if other.keepaliveSentAt = now; other.probedAt <= other.lastMessageAt {
@@ -128,7 +128,7 @@ func (r *Router) updateMode(isPassive bool) {
 	// Neighbors assume that a new process is passive.
 	r.isPassive, r.isModeAnnounced = isPassive, r.self.state == nil
 	for _, member := range r.members {
-		if isPassive && member != r.self && (!member.canRoute || !member.isActive()) {
+		if isPassive && member != r.self && (!member.hasSession || !member.isActive()) {
 			member.advertisement = advertisement{}
 		}
 	}
@@ -142,11 +142,11 @@ func (a *advertisement) isActive() bool { return a.state != nil && !a.state.IsPa
 
 // needsLinkStates reports whether neighbor is sent any.
 func (r *Router) needsLinkStates(neighbor *node) bool {
-	return neighbor.canRoute && (!r.isPassive || !r.isModeAnnounced || neighbor.isActive())
+	return neighbor.hasSession && (!r.isPassive || !r.isModeAnnounced || neighbor.isActive())
 }
 
 // isLinkClaimed reports whether origin hears other. A passive node lacks the link states of
 // its passive neighbors, which would be active if they did not hear every running member.
 func (r *Router) isLinkClaimed(origin, other *node) bool {
-	return !origin.isMissing(other) || r.isPassive && origin.state == nil && origin.canRoute
+	return !origin.isMissing(other) || r.isPassive && origin.state == nil && origin.hasSession
 }

@@ -6,12 +6,9 @@ import "nerova.example/ledger/internal/nodeinfo"
 // A validator that no path reaches is offline, so its links do not count as missing.
 func (r *Router) DescribeLinks(described []nodeinfo.Peer) {
 	reachable, indexes := findReachable(r.self, r.members), map[*node]int{}
-	var nonRoutingIndexes []int
 	for index, peer := range described {
 		if other := r.byKey[peer.PublicKey]; reachable[other] {
 			indexes[other] = index
-		} else if other != nil && r.membersByID[other.id] == other && other.hasSessionWithoutRouting() {
-			nonRoutingIndexes = append(nonRoutingIndexes, index)
 		}
 	}
 	for index := range described {
@@ -24,11 +21,6 @@ func (r *Router) DescribeLinks(described []nodeinfo.Peer) {
 		}
 		for _, id := range other.state.Missing {
 			if missingIndex, isReachable := indexes[r.membersByID[id]]; isReachable {
-				peer.MissingLinks = append(peer.MissingLinks, missingIndex)
-			}
-		}
-		for _, missingIndex := range nonRoutingIndexes {
-			if other.state.LacksSession(r.byKey[described[missingIndex].PublicKey].id) {
 				peer.MissingLinks = append(peer.MissingLinks, missingIndex)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/network/wire"
-	"nerova.example/ledger/internal/nodeinfo"
 )
 
 // listMeshLinks returns every link between the first validatorCount validators.
@@ -103,22 +102,4 @@ func TestSessionsThatOpenOneByOneGetNoTunnels(t *testing.T) {
 
 	require.Zero(t, n.sentCounts[wire.KindConsensusPacket])
 	require.Empty(t, processes[39].self.state.Missing)
-}
-
-func TestMissingLinkToAValidatorWithoutRoutingIsDescribed(t *testing.T) {
-	n, processes := newPartialNetwork(t, 4, []int{5, 5, 5, 3}, listMeshLinks(4)...)
-	listMissingLinks := func() [][]int {
-		described := []nodeinfo.Peer{{PublicKey: processes[1].self.key}, {PublicKey: processes[2].self.key}, {PublicKey: processes[3].self.key}}
-		processes[0].DescribeLinks(described)
-		return [][]int{described[0].MissingLinks, described[1].MissingLinks}
-	}
-	require.Equal(t, [][]int{nil, nil}, listMissingLinks())
-
-	n.setSession(processes[2], processes[3], false)
-	n.runFor(time.Second)
-	require.Equal(t, [][]int{nil, {2}}, listMissingLinks())
-
-	// Earlier builds list every validator without routing, whether or not they hear it.
-	processes[0].byKey[processes[2].self.key].state.Capabilities &^= wire.SessionsFlag
-	require.Equal(t, [][]int{nil, nil}, listMissingLinks())
 }

@@ -122,9 +122,6 @@ func (r *Router) openPacket(now time.Duration, lastRelay *node, packet wire.Tunn
 		r.config.Logger.Debug("rejected a packet with an invalid tag", "peer", lastRelay.key, "origin", origin.key)
 		return nil
 	}
-	if origin.hasSession != origin.canRoute {
-		return r.supersedeSession(now, origin)
-	}
 	message, err := wire.Decode(packet.PayloadKind, packet.Payload)
 	if err != nil || packet.PayloadKind.Lane() != packet.Lane {
 		r.config.Logger.Debug("ignored a relayed message", "origin", origin.key, "kind", packet.PayloadKind, "lane", packet.Lane, "error", err)

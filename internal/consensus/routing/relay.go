@@ -38,7 +38,7 @@ func (r *Router) relayPacket(now time.Duration, sender *node, packet wire.Tunnel
 	next := r.membersByID[packet.Path[position+1]]
 	// No correct route passes a relay between two linked nodes, so a faulty origin cannot multiply its traffic
 	// with a long path. The first relay does not check that, because the origin sees its own links first.
-	if next == nil || !next.canRoute || (position > 1 && areLinked(sender, next)) || !sender.budgets.chargePacket(now, packet, position == 1) {
+	if next == nil || !next.hasSession || (position > 1 && areLinked(sender, next)) || !sender.budgets.chargePacket(now, packet, position == 1) {
 		return nil
 	}
 	return effect.SendTo(packet, next.key)

@@ -198,21 +198,3 @@ func TestRelayBoundsEachNeighborsTraffic(t *testing.T) {
 	require.Zero(t, countRelayed(n.now+time.Minute, path[3], path[2], path[1], path[2], path[3]), "a loop")
 	require.Equal(t, 64, countRelayed(n.now+time.Second, path[1:]...), "the neighbor's own packets")
 }
-
-func TestUpgradeBehindACutLinkSupersedesTheSessionWithoutRouting(t *testing.T) {
-	n, p := newPartialNetwork(t, 3, []int{routingRelease - 1, routingRelease, routingRelease}, [2]int{0, 2}, [2]int{1, 2})
-	n.interceptPacket = func(packet *testPacket) bool { return packet.from != p[0] && packet.to != p[0] }
-	n.releases[0] = routingRelease
-	upgraded := n.startProcess(0, 0)
-	n.setSession(upgraded, p[1], true)
-	n.runFor(release4SilenceTimeout + echoInterval)
-	require.True(t, n.isDelivered(upgraded, p[2]))
-	require.True(t, n.isDelivered(p[2], upgraded))
-
-	// The earlier process takes precedence if it was only silent.
-	n.interceptPacket = nil
-	n.runFor(2 * tunnelTimeout)
-	require.False(t, n.isDelivered(upgraded, p[2]))
-	require.True(t, p[2].isConnected[p[0].self.key])
-	require.False(t, p[2].table.RegisterPeer(p[0].self.key).Supports(wire.CapabilityRouting))
-}

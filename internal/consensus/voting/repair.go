@@ -61,7 +61,7 @@ func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.Li
 func (e *Exchange) selectSources(now, cutoffAt time.Duration) (indexes []int) {
 	for _, index := range rand.New(rand.NewPCG(uint64(now), uint64(e.view.SelfIndex()))).Perm(e.view.Len()) {
 		source := e.view.At(index)
-		if index != e.view.SelfIndex() && source.Supports(wire.CapabilityRouting) && (indexes == nil || source.LastMessageAt() > cutoffAt) {
+		if index != e.view.SelfIndex() && source.IsConnected() && (indexes == nil || source.LastMessageAt() > cutoffAt) {
 			if indexes = append(indexes, index); len(indexes) > activeSourceCount {
 				break
 			}

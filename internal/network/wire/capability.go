@@ -32,12 +32,11 @@ const (
 	CapabilityFollowerStatus transport.Capabilities = 1 << 10
 )
 
-// firstReleases holds the release that introduced each capability.
-var firstReleases = map[transport.Capabilities]int{
-	CapabilityLeases:   4,
-	CapabilityArchives: 4,
-	CapabilityRouting:  4,
+// baseCapabilities are those of release 4. The transport refuses earlier releases, so every correct peer offers them.
+const baseCapabilities = CapabilityLeases | CapabilityArchives | CapabilityRouting
 
+// firstReleases holds the release that introduced each other capability.
+var firstReleases = map[transport.Capabilities]int{
 	CapabilityAcknowledgements: 5,
 	CapabilityComplaints:       5,
 	CapabilityArrival:          5,
@@ -84,9 +83,9 @@ func GetOfferedCapabilities(release int, needsHints bool) transport.Capabilities
 	return GetCapabilities(release)
 }
 
-// GetCapabilities returns the capabilities that release implements.
+// GetCapabilities returns the capabilities that release implements. A build that imitates release 1, 2 or 3 has those of release 4.
 func GetCapabilities(release int) transport.Capabilities {
-	var offered transport.Capabilities
+	offered := baseCapabilities
 	for capability, firstRelease := range firstReleases {
 		if release >= firstRelease {
 			offered |= capability

@@ -62,13 +62,11 @@ func TestMessagesMatchGoldenFile(t *testing.T) {
 }
 
 func TestEarlierReleasesGetOnlyTheKindsThatTheyKnow(t *testing.T) {
-	recipients := []protocol.PublicKey{{2}, {4}, {5}, {3}}
+	recipients := []protocol.PublicKey{{4}, {5}}
 	for _, kind := range listKnownKinds() {
 		expected := recipients
 		if kind > lastRelease4Kind {
 			expected = []protocol.PublicKey{{5}}
-		} else if kind > lastUnnegotiatedKind {
-			expected = []protocol.PublicKey{{4}, {5}}
 		}
 		assert.Equal(t, expected, wire.SelectRecipients(kind, recipients, sessionsByRelease{}), "kind %d", kind)
 	}

@@ -35,8 +35,8 @@ type LinkState struct {
 	// ProcessKey is the X25519 public key of the running process.
 	ProcessKey   [32]byte
 	Capabilities transport.Capabilities
-	// Missing holds, in ascending order, the validators from which Origin receives nothing directly, and those that do not route.
-	// With SessionsFlag, it also holds the SessionMarker of each that has a session and does not route.
+	// Missing holds, in ascending order, the validators from which Origin receives nothing directly.
+	// Release 5.1 adds the complement of the ID of each peer before release 4, which is no member's ID.
 	Missing   []NodeID
 	Signature protocol.Signature
 }
@@ -47,17 +47,8 @@ const PassiveFlag transport.Capabilities = 1 << 63
 // IsPassive reports whether PassiveFlag is set.
 func (s LinkState) IsPassive() bool { return s.Capabilities.Contains(PassiveFlag) }
 
-// SessionsFlag is set in LinkState.Capabilities if LinkState.Missing has session markers. No session offers it.
+// SessionsFlag in LinkState.Capabilities tells release 5.1 that Origin has no session with the peers in Missing. No session offers it.
 const SessionsFlag transport.Capabilities = 1 << 62
-
-// SessionMarker returns the complement of id, which builds without SessionsFlag ignore as an unknown node.
-func (id NodeID) SessionMarker() NodeID { return ^id }
-
-// LacksSession reports whether Origin advertises that it has no session with id, a validator that does not route.
-func (s LinkState) LacksSession(id NodeID) bool {
-	_, hasMarker := slices.BinarySearch(s.Missing, id.SessionMarker())
-	return s.Capabilities.Contains(SessionsFlag) && !hasMarker
-}
 
 // ComputeDigest returns what Signature signs.
 func (s LinkState) ComputeDigest(genesis protocol.Hash) protocol.Hash {
