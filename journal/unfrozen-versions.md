@@ -1,0 +1,26 @@
+# Keeping an unfrozen version from real networks
+
+Any commit can become a release while the rules of version 6 still change. A real network that activated them could not be replayed by any later build. Only devnets may therefore use the version until it is frozen.
+
+## What marks a devnet
+
+| Option | Why not |
+|---|---|
+| A new field of `genesis.json` | Releases 4 and 5 refuse unknown fields, and a devnet begins on them. |
+| A setting or an environment variable of each node | Nodes could disagree, and a copied configuration would activate the version on a real network. |
+| The name `devnet` alone | An existing network may have that name. The current name can also be changed by governance. |
+| A new, unusual name | Devnets that release 5.1 created would lack it. |
+| The derived validator keys | They depend on a seed that the genesis does not contain. |
+| **The name `devnet` in the genesis, and a first asset whose issuer has a public private key** | Chosen. Every release's `devnet` writes both, the genesis hash covers both, and anyone could mint on such a network. |
+
+## Where the limit applies
+
+Capping only the readiness signal would have left a node that executes version 6 from a hand-made genesis, accepts snapshots of it and reports it as supported. A node outside a devnet instead gets a registry without the version. Signals, confirmations, snapshots, metrics and `upgrade check` follow from that registry. If a later build activates the frozen version, this build stops as `unsupported_version`, like any older release, and does not report a digest mismatch.
+
+## Refusing releases 1 to 3
+
+Their preface lacks the field of capabilities, so the transport recognizes them before any message. Requiring the capability bits instead would add nothing: a peer that omits them is one that ignores messages, which the protocol tolerates.
+
+Their payment files are refused before a row is read, finished or not. Telling the two apart needs the ledger lookups of the deleted migration. The key derivation of release 4 stays, because it detects a paid file to which IDs were added.
+
+Tests of versions 1 to 3 keep their scenarios. They run releases 4 and 5 with `max_signal_version` in place of the refused ones.
