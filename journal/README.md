@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
 - [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
 
 ## Consensus and recovery

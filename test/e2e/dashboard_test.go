@@ -153,7 +153,7 @@ func listMetricNames(text string) (names []string) {
 
 func TestMetricsAndProbesReportTrafficAndALostQuorum(t *testing.T) {
 	t.Parallel()
-	network, connection := startNetwork(t, newMonitoredScenario(1))
+	network, connection := startNetwork(t, replaceRefusedReleases(t, newMonitoredScenario(1)))
 	endpoint := network.ListEndpoints()[0]
 	_, err := submitMonitoredOperation(t, connection, monitoredTransfer)
 	require.NoError(t, err)

@@ -132,9 +132,11 @@ func (p *payer) continueFilesOfRelease5(supplier string) {
 	require.Contains(p.t, p.requireExitCode(0, pay+"approved.csv"), "2, of which 0 in this run")
 	require.Contains(p.t, p.requireExitCode(0, pay+"payroll.csv"), "2, of which 2 in this run")
 	require.Contains(p.t, p.requireExitCode(0, "nerova transaction submit keyed.json"), "succeeded")
-	p.requireExitCode(0, "nerova balance --token-file supplier.token "+supplier+" && ! nerova statement --token-file supplier.token "+protocol.Address{1}.String())
+	p.requireExitCode(0, "nerova balance --trust-node-state --token-file supplier.token "+supplier+" && ! nerova balance --trust-node-state --token-file supplier.token "+protocol.Address{1}.String())
 	p.requireExitCode(0, `NEROVA_PASSPHRASE_FILE=passphrase nerova key show vault.key | grep -F "$(awk '/^Address/ {print $2}' vault.txt)"`)
-	require.Regexp(p.t, `Opening.* 10\.00`, p.requireExitCode(0, "nerova reconcile "+supplier+" --asset EUR --proof-directory proofs"))
+	// The period begins after the last stored block, so the check begins at the stored proof.
+	require.Regexp(p.t, `(?s)Opening balance: +15\.00.*Checked between: +the balance at height \d\d and`,
+		p.requireExitCode(0, "nerova reconcile "+supplier+" --asset EUR --proof-directory proofs --since 2027-01-10T13:12:00Z"))
 }
 
 func TestStoredNodesThatStoppedStayStopped(t *testing.T) {

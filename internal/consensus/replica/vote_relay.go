@@ -16,9 +16,7 @@ func (r *Replica) advanceVoteRelay() {
 	if r.parent != nil {
 		r.perform(r.parent.exchange.AdvanceCollector(r.now()))
 	}
-	if r.table.Self().Supports(wire.CapabilityRouting) {
-		r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetScheduledCutoff()))
-	}
+	r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetScheduledCutoff()))
 }
 
 // performBroadcasts carries out effects whose messages go to every validator.
