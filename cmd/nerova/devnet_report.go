@@ -20,7 +20,7 @@ func printDevnetReport(command *cobra.Command, report *devnet.Report, path strin
 		for _, violation := range report.Violations[:min(len(report.Violations), maxPrintedViolations)] {
 			fmt.Fprintf(w, "VIOLATION %s: %s\n", violation.Kind, violation.Message)
 		}
-		writePhaseTable(w, report.Phases)
+		writePhaseTable(w, report)
 		fmt.Fprintf(w, "\nreport\t%s\nseed\t%d\nviolations\t%d\n", path, report.Seed, len(report.Violations))
 		writeValidatorFigures(w, report.Validators)
 		writeRestartFigures(w, report.Validators)

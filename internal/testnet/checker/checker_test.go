@@ -28,6 +28,16 @@ func TestCorrectRunPasses(t *testing.T) {
 	require.EqualValues(t, 1000, verdict.LongestNonEmptyGapMs)
 }
 
+func TestMissedVotesAreInNoCertificateAndNoTimeline(t *testing.T) {
+	f := newFixture(t) // Validator 3 is in no certificate.
+	f.editRun = func(run *Run) {
+		run.DurationMs = 20_500
+		run.Nodes[3].RecordPrecommit(7)
+		run.Nodes[3].RecordPrecommit(30)
+	}
+	require.Equal(t, []int{0, 0, 0, 19}, f.evaluateRun().MissedVoteCounts)
+}
+
 func TestUnacknowledgedTransactionMayCommit(t *testing.T) {
 	f := newFixture(t)
 	f.history[0].Outcome = loadgen.OutcomeUnanswered

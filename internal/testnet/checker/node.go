@@ -47,6 +47,8 @@ type NodeSummary struct {
 	Violations Violations `json:"violations"`
 	// LastClientHeight is the highest stored height with a client transaction, or 0.
 	LastClientHeight uint64 `json:"last_client_height,omitempty"`
+	// PrecommitHeights holds the heights at which the validator is known to have signed a precommit.
+	PrecommitHeights lineSet `json:"precommit_heights,omitempty"`
 	// Headers are consecutive and end at Height.
 	Headers     []HeaderSummary `json:"headers"`
 	StateHeight uint64          `json:"state_height"`
@@ -165,6 +167,7 @@ func (n nodeInspector) verifyLog(stateRoot *protocol.Hash) error {
 			if err != nil {
 				return err
 			}
+			n.recordOwnPrecommit(certified.Certificate, verifier.validators)
 			verifier.verifyHeader(certified, nextValidators[height])
 			n.compareStateRoot(certified.Header, stateRoot)
 			if n.Height = height; height >= min(n.input.FromHeight, log.Height()) {

@@ -93,6 +93,8 @@ func TestShortWipedAndSnapshotNodesPass(t *testing.T) {
 			run.Nodes[index] = SummarizeNode(NodeInput{Index: index, Home: home, Genesis: f.genesis, ScanState: true, FromHeight: finalHeight})
 		}
 		require.Len(t, run.Nodes[3].Headers, 1)
+		require.True(t, run.Nodes[0].PrecommitHeights.containsLine(finalHeight))
+		require.Empty(t, run.Nodes[3].PrecommitHeights)
 		require.EqualValues(t, lastHeight, run.Nodes[3].LastClientHeight)
 	}
 	verdict := f.evaluateRun()

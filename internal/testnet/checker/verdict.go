@@ -16,9 +16,11 @@ import (
 type Run struct {
 	Genesis   *genesis.Document
 	StartTime time.Time
-	Timeline  Timeline
-	Nodes     []*NodeSummary
-	Histories []*HistorySummary
+	// DurationMs is the length of the trace.
+	DurationMs int64
+	Timeline   Timeline
+	Nodes      []*NodeSummary
+	Histories  []*HistorySummary
 	// AddedValidators are the keys of the timeline's validators after those of genesis.
 	AddedValidators []protocol.PublicKey
 }
@@ -58,6 +60,8 @@ type Verdict struct {
 	// LongestNonEmptyGapMs is the longest time between blocks with client transactions.
 	LongestNonEmptyGapMs int64  `json:"longest_non_empty_gap_ms"`
 	Checked              Counts `json:"checked"`
+	// MissedVoteCounts is indexed by the validators of genesis.
+	MissedVoteCounts []int `json:"-"`
 }
 
 // evaluation merges summaries into one chain.
@@ -91,6 +95,7 @@ func EvaluateRun(run Run) *Verdict {
 	run.Timeline = e.limitTimeline(run.Timeline, commits)
 	e.Violations.merge(checkLiveness(run.Timeline, newPowerTable(checkpoint.NextValidators, run.AddedValidators...), e.chain, commits)...)
 	e.reportBlocks(commits, run.Timeline.EndMs)
+	e.countMissedVotes(run, commits)
 	return &e.Verdict
 }
 

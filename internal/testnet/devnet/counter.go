@@ -20,7 +20,11 @@ type counterSample struct {
 }
 
 func (c *counter) addSample(now time.Time, value float64) {
-	c.samples = append(c.samples, counterSample{time: now, total: c.earlierTotal + value})
+	total := c.earlierTotal + value
+	if len(c.samples) > 0 { // A sum over threads falls when one of them exits.
+		total = max(total, c.samples[len(c.samples)-1].total)
+	}
+	c.samples = append(c.samples, counterSample{time: now, total: total})
 }
 
 // restart announces that the following samples are of a new process.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/breakdown"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
@@ -42,6 +43,7 @@ type merger struct {
 	run        checker.Run
 	statistics loadgen.Statistics
 	failures   []checker.Violation
+	timings    []*breakdown.Validator
 }
 
 // MergeSummaries checks a run. A machine whose summary is missing, is from
@@ -80,7 +82,7 @@ func newMerger(reference *Summary) *merger {
 	m := &merger{
 		reference: reference,
 		report:    Report{Seed: reference.Seed, DurationMs: reference.DurationMs},
-		run:       checker.Run{Genesis: reference.Genesis, StartTime: reference.StartTime, Timeline: checker.Timeline{EndMs: math.MaxInt64}},
+		run:       checker.Run{Genesis: reference.Genesis, StartTime: reference.StartTime, DurationMs: reference.DurationMs, Timeline: checker.Timeline{EndMs: math.MaxInt64}},
 	}
 	for index := range reference.Genesis.Validators {
 		m.report.Validators = append(m.report.Validators, ValidatorReport{ValidatorStatus: ValidatorStatus{Index: index, Status: StatusUnreachable}})
@@ -108,6 +110,11 @@ func (m *merger) addSummary(summary *Summary) {
 			m.report.Validators[validator.Index] = validator
 		}
 	}
+	for _, timing := range summary.Timings {
+		if timing.Index >= 0 && timing.Index < len(m.report.Validators) {
+			m.timings = append(m.timings, timing)
+		}
+	}
 	if len(summary.Nodes) > 0 {
 		m.run.Nodes = append(m.run.Nodes, summary.Nodes...)
 		m.run.Timeline.Observations = append(m.run.Timeline.Observations, summary.Observations...)
@@ -132,6 +139,12 @@ func (m *merger) buildReport(options MergeOptions) *Report {
 	report.Summary, report.Verdict = m.statistics.Summarize(), *checker.EvaluateRun(m.run)
 	report.Violations = slices.Insert(report.Violations, 0, m.failures...)
 	report.computeBlockFigures(m.reference.Genesis.Version)
-	report.computePhases()
+	for index, count := range report.MissedVoteCounts {
+		report.Validators[index].MissedVotes = count
+	}
+	slices.SortFunc(m.timings, func(a, b *breakdown.Validator) int { return cmp.Compare(a.Index, b.Index) })
+	document := m.reference.Genesis
+	report.Limit = breakdown.ComputeLimit(document.Checkpoint().NextValidators, m.timings, float64(document.Parameters.BlockIntervalMs))
+	report.computePhases(breakdown.GroupByHeight(m.timings))
 	return report
 }

@@ -64,7 +64,6 @@ func (s ValidatorStatus) isVoting() bool {
 }
 
 func (v *validator) monitorProcess(ctx context.Context) {
-	defer startBackgroundTask(ctx, func(ctx context.Context) { periodic.RunTask(ctx, scrapeInterval, func() { v.scrapeMetrics(ctx) }) })()
 	periodic.RunTask(ctx, monitorInterval, func() {
 		v.sampleUsage()
 		v.pollStatus(ctx)
@@ -85,6 +84,7 @@ func (v *validator) sampleUsage() {
 	}
 	if usage, err := v.process.ReadUsage(); err == nil {
 		v.usage.addSample(time.Now(), usage.CPUSeconds, usage.PeakMemoryBytes)
+		v.usage.kernelSeconds.addSample(time.Now(), usage.KernelSeconds)
 	}
 }
 
@@ -110,6 +110,7 @@ func (v *validator) pollStatus(ctx context.Context) {
 				version: answer.GetProtocolVersion(), isCurrent: answer.GetIsCurrent(), isFresh: true,
 			}
 			v.restarts.recordStatus(v.status)
+			v.recordRoundTrips(answer.GetPeers())
 			// Once it votes again, a later restart does not justify a fence.
 			v.record.HasLostDisk = v.record.HasLostDisk && v.status.mode != nodeinfo.ModeVoting
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/breakdown"
 	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
@@ -32,6 +33,8 @@ type PhaseReport struct {
 	// WireBytes is what the network interfaces of a fleet's validator machines sent, including
 	// packet headers, retransmissions and answers to clients.
 	WireBytes BytesPerTransaction `json:"wire_bytes_per_transaction,omitzero"`
+	// Heights is nil if no validator had timelines during the phase.
+	Heights *breakdown.Phase `json:"heights,omitempty"`
 }
 
 // BytesPerTransaction describes the senders: validators or machines.
@@ -81,11 +84,12 @@ func (p *PhaseReport) computeBlockFigures(blocks []checker.BlockReport) {
 }
 
 // computePhases requires the report's summary, verdict, validators and machines.
-func (r *Report) computePhases() {
+func (r *Report) computePhases(heights []breakdown.Height) {
 	var startMs int64
 	for index, summary := range r.Summary.Phases {
 		phase := PhaseReport{PhaseSummary: summary, StartMs: startMs}
 		phase.computeBlockFigures(r.Blocks)
+		phase.Heights = breakdown.DescribePhase(heights, float64(startMs), float64(startMs+summary.DurationMs))
 		var peerRates, wireRates []float64
 		for _, validator := range r.Validators {
 			if index < len(validator.PhaseSentBytesPerSecond) {

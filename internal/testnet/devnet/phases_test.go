@@ -26,7 +26,7 @@ func TestPhasesShowAHaltThatTheMeanHides(t *testing.T) {
 	for _, rate := range []float64{50_000, 150_000} {
 		report.Validators = append(report.Validators, ValidatorReport{Usage: Usage{PhaseSentBytesPerSecond: []float64{rate, 0}}})
 	}
-	report.computePhases()
+	report.computePhases(nil)
 	require.Equal(t, []PhaseReport{
 		{PhaseSummary: report.Summary.Phases[0], Goodput: 500, WorstGoodput: 500, BlockCount: 30, PeerBytes: BytesPerTransaction{Mean: 200, Max: 300}},
 		{PhaseSummary: report.Summary.Phases[1], StartMs: 30_000, Goodput: 500, WorstGoodput: 0, BlockCount: 15, FailedRounds: 3},

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/breakdown"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
@@ -20,7 +21,9 @@ type Report struct {
 	loadgen.Summary
 	checker.Verdict
 	// Phases extends and hides loadgen.Summary.Phases.
-	Phases     []PhaseReport     `json:"phases,omitempty"`
+	Phases []PhaseReport `json:"phases,omitempty"`
+	// Limit is nil if the measured links connect no quorum.
+	Limit      *breakdown.Limit  `json:"limit,omitempty"`
 	Validators []ValidatorReport `json:"validators"`
 	Machines   []MachineReport   `json:"machines"`
 }
@@ -36,7 +39,10 @@ type Activation struct {
 type ValidatorReport struct {
 	ValidatorStatus
 	Usage
-	Restarts []Restart `json:"restarts,omitempty"`
+	Region string `json:"region,omitempty"`
+	// MissedVotes counts the heights of the trace at which neither a certificate nor its timeline shows a precommit of its key.
+	MissedVotes int       `json:"missed_votes"`
+	Restarts    []Restart `json:"restarts,omitempty"`
 }
 
 // MachineReport describes one machine. Its Usage covers all processes and the kernel.

@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/breakdown"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
@@ -77,6 +78,8 @@ type runner struct {
 	progress   loadgen.Progress
 	reads      loadgen.Reads
 	summary    Summary
+	// scrapers has an element for each of network.validators, once the workload has begun.
+	scrapers []*scraper
 	// firstSummarizedHeight keeps the summaries of a fleet small.
 	firstSummarizedHeight uint64
 	// initialHeight is the highest height on any disk before the start.
@@ -161,6 +164,7 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	var machineUsage machineMeter
 	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { periodic.RunTask(ctx, monitorInterval, machineUsage.addSample) })
 	defer startBackgroundTask(ctx, r.reportProgress)()
+	defer r.startScrapers(ctx)()
 	eventsErr := make(chan error)
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
 
@@ -226,6 +230,7 @@ func (r *runner) stopValidators() {
 // summarizeValidators reads the disks of the stopped validators.
 func (r *runner) summarizeValidators() {
 	reports := r.summary.Validators
+	r.summary.Timings = r.summarizeTimings()
 	r.summary.Nodes = make([]*checker.NodeSummary, len(reports))
 	_ = parallel.ForEachRange(len(reports), 1, func(start, end int) error {
 		for position := start; position < end; position++ {
@@ -235,6 +240,10 @@ func (r *runner) summarizeValidators() {
 		return nil
 	})
 	for position, v := range r.network.validators {
+		for _, height := range r.scrapers[position].precommitHeights {
+			r.summary.Nodes[position].RecordPrecommit(height)
+		}
+		reports[position].Region = r.summary.Region
 		reports[position].Height = r.summary.Nodes[position].Height
 		v.mutex.Lock()
 		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
@@ -246,6 +255,16 @@ func (r *runner) summarizeValidators() {
 		}
 		v.mutex.Unlock()
 	}
+}
+
+func (r *runner) summarizeTimings() (timings []*breakdown.Validator) {
+	for _, s := range r.scrapers {
+		syncMs, _ := measureSyncMs(s.home) // On a full disk the limit omits the syncs, and is still a lower bound.
+		s.mutex.Lock()
+		timings = append(timings, &breakdown.Validator{Index: s.index, Samples: s.samples, RoundTripsMs: s.listRoundTrips(), SyncMs: syncMs})
+		s.mutex.Unlock()
+	}
+	return timings
 }
 
 // buildNodeInput has two validators report their whole chain and state. For the

@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/breakdown"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
@@ -42,6 +43,7 @@ type Summary struct {
 	Validators   []ValidatorReport      `json:"validators,omitempty"`
 	Nodes        []*checker.NodeSummary `json:"nodes,omitempty"`
 	Observations []checker.Observation  `json:"observations,omitempty"`
+	Timings      []*breakdown.Validator `json:"timings,omitempty"`
 	// EndMs is the time at which the machine began to stop its validators.
 	EndMs int64 `json:"end_ms,omitempty"`
 

@@ -16,6 +16,10 @@ type Usage struct {
 	CPUCores float64 `json:"cpu_cores"`
 	// PhaseCPUCores has one mean for each phase of the trace.
 	PhaseCPUCores []float64 `json:"phase_cpu_cores,omitempty"`
+	// PhaseKernelCores is the part of a validator's PhaseCPUCores that the kernel spent, mostly on sockets.
+	PhaseKernelCores []float64 `json:"phase_kernel_cores,omitempty"`
+	// PhaseRunQueueCores is the mean number of a validator's threads that were waiting for a core.
+	PhaseRunQueueCores []float64 `json:"phase_run_queue_cores,omitempty"`
 	// PhaseSentBytesPerSecond is a validator's payload to its peers, or all that a machine sends, except on loopback.
 	PhaseSentBytesPerSecond []float64 `json:"phase_sent_bytes_per_second,omitempty"`
 	PeakMemoryBytes         uint64    `json:"peak_memory_bytes,omitempty"`
@@ -25,8 +29,8 @@ type Usage struct {
 
 // usageMeter accumulates a validator's usage across the restarts of its process.
 type usageMeter struct {
-	cpuSeconds, sentBytes counter
-	peakMemoryBytes       uint64
+	cpuSeconds, kernelSeconds, runQueueSeconds, sentBytes counter
+	peakMemoryBytes                                       uint64
 }
 
 func (m *usageMeter) addSample(now time.Time, cpuSeconds float64, peakMemoryBytes uint64) {
@@ -36,13 +40,15 @@ func (m *usageMeter) addSample(now time.Time, cpuSeconds float64, peakMemoryByte
 
 // restartCounter announces that the following samples are of a new process.
 func (m *usageMeter) restartCounter() {
-	m.cpuSeconds.restart()
-	m.sentBytes.restart()
+	for _, restarted := range []*counter{&m.cpuSeconds, &m.kernelSeconds, &m.runQueueSeconds, &m.sentBytes} {
+		restarted.restart()
+	}
 }
 
 func (m *usageMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
 	return Usage{
 		CPUCores: m.cpuSeconds.computeRate(startTime, trace.DurationMs), PhaseCPUCores: m.cpuSeconds.computePhaseRates(startTime, trace),
+		PhaseKernelCores: m.kernelSeconds.computePhaseRates(startTime, trace), PhaseRunQueueCores: m.runQueueSeconds.computePhaseRates(startTime, trace),
 		PhaseSentBytesPerSecond: m.sentBytes.computePhaseRates(startTime, trace), PeakMemoryBytes: m.peakMemoryBytes,
 	}
 }

@@ -59,6 +59,8 @@ type validator struct {
 	status   nodeStatus
 	usage    usageMeter
 	restarts restartMeter
+	// roundTripsMs is indexed by the peer's public key.
+	roundTripsMs map[string]float32
 	// lastCommitTime is when a poll last showed a new, current height.
 	lastCommitTime time.Time
 }

@@ -127,8 +127,9 @@ func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
 
 // Usage is the resource consumption of a process since its start.
 type Usage struct {
-	CPUSeconds      float64
-	PeakMemoryBytes uint64
+	// CPUSeconds includes KernelSeconds.
+	CPUSeconds, KernelSeconds float64
+	PeakMemoryBytes           uint64
 }
 
 // ReadUsage reads /proc. The rusage of wait4 is not used, because its peak
@@ -146,5 +147,16 @@ func ReadUsage(processID int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := entry.NewStatus()
-	return Usage{CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM}, err
+	return Usage{CPUSeconds: stat.CPUTime(), KernelSeconds: procfs.ProcStat{STime: stat.STime}.CPUTime(), PeakMemoryBytes: status.VmHWM}, err
+}
+
+// ReadRunQueueSeconds returns how long the process's threads have waited for a core, in total.
+func (p *Process) ReadRunQueueSeconds() (seconds float64, err error) {
+	threads, err := procfs.AllThreads(p.ID())
+	for _, thread := range threads {
+		if statistics, err := thread.Schedstat(); err == nil { // The thread may have exited.
+			seconds += time.Duration(statistics.WaitingNanoseconds).Seconds()
+		}
+	}
+	return seconds, err
 }
