@@ -50,7 +50,8 @@ func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags.Float64Var(&workload.OverdraftShare, "overdraft-share", 0, "share of transactions that lack funds")
 	flags.Float64Var(&workload.ResubmitShare, "resubmit-share", 0, "share of lines that resubmit an earlier line")
 	flags.Float64Var(&workload.KeyedShare, "keyed-share", 0, "share of payments with an idempotency key (protocol version 4)")
-	flags.Float64Var(&workload.ResignShare, "resign-share", 0, "share of lines that sign an earlier keyed payment again")
+	flags.Float64Var(&workload.PaymentIDShare, "payment-id-share", 0, "share of payments that the SDK's PayOnce pays, with a payment ID and a reference")
+	flags.Float64Var(&workload.ResignShare, "resign-share", 0, "share of lines that sign an earlier keyed payment again, or repeat one with a payment ID")
 	flags.Float64Var(&workload.CancelShare, "cancel-share", 0, "share of lines that cancel the key of an earlier payment")
 	f.generatorFlags = flags
 	commandFlags.AddFlagSet(flags)

@@ -6,8 +6,10 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +35,8 @@ type Config struct {
 	// InitialHeight was committed before the run. No history lists the transactions
 	// up to it; every other check applies to them.
 	InitialHeight uint64
+	// LastLine, if set, is that of the trace. It tells the trace's nonces from the SDK's random ones more surely.
+	LastLine uint64
 	// This machine verifies the transaction signatures of the heights that equal
 	// ShardIndex modulo ShardCount. A ShardCount of 0 means 1.
 	ShardIndex, ShardCount int
@@ -45,6 +49,8 @@ type BlockSummary struct {
 	// governance, and SentCount those of them that this machine's history lists.
 	ClientCount uint32 `json:"client_count,omitempty"`
 	SentCount   uint32 `json:"sent_count,omitempty"`
+	// AuxiliaryCount counts those of them that the SDK sent beside its payments, such as cancels of old keys.
+	AuxiliaryCount uint32 `json:"auxiliary_count,omitempty"`
 	// ObservedMs is when a client first saw the block, on the trace clock.
 	ObservedMs            *int64 `json:"observed_ms,omitempty"`
 	HasVerifiedSignatures bool   `json:"has_verified_signatures,omitempty"`
@@ -77,6 +83,8 @@ type Checker struct {
 	signatures *sigverify.Verifier
 	executions executionIndex
 	readiness  *readinessTally
+	// repeatedCalls holds the calls of PayOnce that share an ID, by HistoryRecord.PaymentLine.
+	repeatedCalls map[uint64][]paymentCall
 	// replay is nil without the model.
 	replay *modelReplay
 }
@@ -89,8 +97,8 @@ func NewChecker(config Config) (*Checker, error) {
 	}
 	checkpoint := config.Genesis.Checkpoint()
 	c := &Checker{
-		config: config, signatures: sigverify.New(), executions: newExecutionIndex(),
-		readiness: newReadinessTally(config.Genesis.Parameters),
+		config: config, signatures: sigverify.New(), executions: newExecutionIndex(cmp.Or(config.LastLine, math.MaxUint32)),
+		readiness: newReadinessTally(config.Genesis.Parameters), repeatedCalls: map[uint64][]paymentCall{},
 	}
 	c.summary.ShardCount = config.ShardCount
 	c.summary.Blocks = []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}
@@ -137,7 +145,7 @@ func (c *Checker) AddBlock(record *blocklog.Record) {
 	c.headers.verifyHeader(record.CertifiedHeader, record.NextValidators)
 	c.readiness.checkBlock(record, c.headers.validators, violations)
 	for index, transaction := range record.Transactions {
-		c.checkTransaction(record, index)
+		c.checkTransaction(record, index, &block)
 		if !isValidatorOperation(transaction) {
 			block.ClientCount++
 		}
@@ -171,7 +179,7 @@ func (c *Checker) verifyContent(record *blocklog.Record, verifiesSignatures bool
 	return violations
 }
 
-func (c *Checker) checkTransaction(record *blocklog.Record, index int) {
+func (c *Checker) checkTransaction(record *blocklog.Record, index int, block *BlockSummary) {
 	header, transaction, result := &record.Header, record.Transactions[index], record.Results[index]
 	reportf := func(kind Kind, format string, arguments ...any) {
 		c.summary.Violations.addf(kind, "%s %s", describeTransaction(record, index), fmt.Sprintf(format, arguments...))
@@ -193,7 +201,9 @@ func (c *Checker) checkTransaction(record *blocklog.Record, index int) {
 		reportf(KindDuplicateExecution, "was already executed at height %d, index %d", first.height, first.index)
 		return
 	}
-	c.executions.addExecution(transaction.Nonce(), id, execution{height: uint32(header.Height), index: uint32(index), code: result.Code})
+	if c.executions.addExecution(transaction, execution{height: uint32(header.Height), index: uint32(index), code: result.Code}) {
+		block.AuxiliaryCount++
+	}
 }
 
 func describeTransaction(record *blocklog.Record, index int) string {

@@ -38,6 +38,7 @@ type fixture struct {
 	genesis       *genesis.Document
 	genesisHash   protocol.Hash
 	initialHeight uint64
+	lastLine      uint64
 	balancesPath  string
 	keys          []*protocol.PrivateKey
 	signer        *loadgen.Signer
@@ -225,7 +226,7 @@ func (f *fixture) newChecker(machineIndex, machineCount int) (*Checker, loadgen.
 	if machineIndex == 0 {
 		config.BalancesPath, reads = f.balancesPath, f.reads
 	}
-	config.InitialHeight = f.initialHeight
+	config.InitialHeight, config.LastLine = f.initialHeight, f.lastLine
 	checker, err := NewChecker(config)
 	require.NoError(f, err)
 	return checker, reads

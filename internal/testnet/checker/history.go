@@ -3,6 +3,8 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
@@ -25,22 +27,37 @@ func (c *Checker) CheckHistory(historyPath string, reads loadgen.Reads) (*Histor
 		c.checkRecord(&record)
 		gate.checkRecord(&record, &c.summary.Violations)
 	}
+	for _, firstLine := range slices.Sorted(maps.Keys(c.repeatedCalls)) {
+		c.checkCallsOfID(c.repeatedCalls[firstLine])
+	}
 	c.checkReads(reads)
 	return new(c.summary), nil
 }
 
 func (c *Checker) checkRecord(record *loadgen.HistoryRecord) {
+	if record.Payment != nil {
+		if executed := c.checkPaymentCall(record); record.HasReceipt() {
+			c.checkReceipt(record, executed)
+		}
+		return
+	}
 	executed := c.executions.findExecution(record.Nonce(), record.ID)
 	// Only the original line counts, so that each transaction counts on one machine.
 	if executed != nil && !executed.isSent && record.Op != loadgen.KindResubmit {
-		executed.isSent = true
-		c.summary.Blocks[executed.height].SentCount++
+		c.countSent(executed)
 		c.checkPayment(record, executed)
 	}
 	if record.HasReceipt() {
 		c.checkReceipt(record, executed)
 	} else if record.Outcome == loadgen.OutcomeRefused {
 		c.checkRefusal(record, executed)
+	}
+}
+
+func (c *Checker) countSent(executed *execution) {
+	if !executed.isSent {
+		executed.isSent = true
+		c.summary.Blocks[executed.height].SentCount++
 	}
 }
 
@@ -67,7 +84,7 @@ func (c *Checker) checkReceipt(record *loadgen.HistoryRecord, executed *executio
 // with the same bytes: the SDK returns no refusal while its own copy may commit.
 func (c *Checker) checkRefusal(record *loadgen.HistoryRecord, executed *execution) {
 	code := protocol.RefusalCode(record.Code)
-	hasOtherSubmission := record.IsResubmitted || record.Op == loadgen.KindResubmit
+	hasOtherSubmission := record.IsResubmitted || record.Op == loadgen.KindResubmit && record.Payment == nil
 	if executed != nil && (!code.IsRetryable() || !hasOtherSubmission) {
 		c.summary.Violations.addf(KindWrongRefusal, "line %d was refused with %s, but executed at height %d", record.Line, code, executed.height)
 	} else if isContentRefusal(code) && record.PermittedRefusal == "" {

@@ -1,6 +1,9 @@
 package checker
 
-import "nerova.example/ledger/protocol"
+import (
+	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
+)
 
 // indexPageSize trades the size of the page map against the space that an
 // isolated nonce, such as that of a readiness signal, wastes.
@@ -8,14 +11,24 @@ const indexPageSize = 256
 
 // execution is where and how a transaction was committed.
 type execution struct {
-	// fingerprint is a prefix of the digest: with the nonce, ample to identify it.
-	fingerprint [12]byte
+	fingerprint loadgen.Fingerprint
 	// height is 0 in an empty slot.
 	height uint32
 	index  uint32
 	code   protocol.ResultCode
 	// isSent means that a line of the history accounts for the transaction.
 	isSent bool
+}
+
+func (e *execution) precedes(other *execution) bool {
+	return e.height < other.height || e.height == other.height && e.index < other.index
+}
+
+// sparseExecution is a transaction with a random nonce, as the SDK signs them.
+type sparseExecution struct {
+	execution
+	// contentsHash is the result of hashPaymentContents.
+	contentsHash uint64
 }
 
 // executionIndex finds committed transactions. The load generator's nonces are
@@ -25,19 +38,31 @@ type executionIndex struct {
 	pages map[uint64]*[indexPageSize]execution
 	// collisions holds transactions whose nonce another one already has.
 	collisions map[protocol.TransactionID]*execution
+	// sparse holds the transactions whose nonce exceeds lastLine. Of 10 million random
+	// nonces, one is among 10 million line numbers in about one of 200,000 runs.
+	lastLine uint64
+	sparse   map[loadgen.Fingerprint]*sparseExecution
 }
 
-func newExecutionIndex() executionIndex {
-	return executionIndex{pages: map[uint64]*[indexPageSize]execution{}, collisions: map[protocol.TransactionID]*execution{}}
+func newExecutionIndex(lastLine uint64) executionIndex {
+	return executionIndex{
+		pages: map[uint64]*[indexPageSize]execution{}, collisions: map[protocol.TransactionID]*execution{},
+		lastLine: lastLine, sparse: map[loadgen.Fingerprint]*sparseExecution{},
+	}
 }
 
-func computeFingerprint(id protocol.TransactionID) [12]byte {
-	digest := id.Digest()
-	return [12]byte(digest[:])
+func computeFingerprint(id protocol.TransactionID) loadgen.Fingerprint {
+	return loadgen.NewFingerprint(id.Digest())
 }
 
 // findExecution returns nil if the transaction is not committed.
 func (x executionIndex) findExecution(nonce uint64, id protocol.TransactionID) *execution {
+	if nonce > x.lastLine {
+		if found := x.sparse[computeFingerprint(id)]; found != nil {
+			return &found.execution
+		}
+		return nil
+	}
 	page := x.pages[nonce/indexPageSize]
 	if page == nil || page[nonce%indexPageSize].height == 0 {
 		return nil
@@ -48,16 +73,24 @@ func (x executionIndex) findExecution(nonce uint64, id protocol.TransactionID) *
 	return x.collisions[id]
 }
 
-func (x executionIndex) addExecution(nonce uint64, id protocol.TransactionID, entry execution) {
+// addExecution reports whether the transaction is an auxiliary one: a client's with a random nonce that pays nothing.
+func (x executionIndex) addExecution(transaction *protocol.Transaction, entry execution) (isAuxiliary bool) {
+	nonce, id := transaction.Nonce(), transaction.ID()
+	entry.fingerprint = computeFingerprint(id)
+	if nonce > x.lastLine {
+		added := &sparseExecution{entry, hashPaymentContents(transaction)}
+		x.sparse[entry.fingerprint] = added
+		return added.contentsHash == 0 && !isValidatorOperation(transaction)
+	}
 	page := x.pages[nonce/indexPageSize]
 	if page == nil {
 		page = new([indexPageSize]execution)
 		x.pages[nonce/indexPageSize] = page
 	}
-	entry.fingerprint = computeFingerprint(id)
 	if slot := &page[nonce%indexPageSize]; slot.height == 0 {
 		*slot = entry
 	} else {
 		x.collisions[id] = new(entry)
 	}
+	return false
 }

@@ -33,7 +33,7 @@ type BlockReport struct {
 	Round            uint32           `json:"round"`
 	ProtocolVersion  protocol.Version `json:"protocol_version"`
 	TransactionCount uint32           `json:"transaction_count"`
-	// ClientCount omits the validators' own transactions.
+	// ClientCount omits the validators' own transactions, and those that the SDK sent beside its payments.
 	ClientCount uint32 `json:"client_count"`
 }
 
@@ -138,6 +138,7 @@ func (e *evaluation) mergeHistory(source string, history *HistorySummary) {
 			continue
 		}
 		block.ClientCount, block.NextValidators = summary.ClientCount, summary.NextValidators
+		block.AuxiliaryCount = summary.AuxiliaryCount
 		block.SentCount += summary.SentCount
 		block.HasVerifiedSignatures = block.HasVerifiedSignatures || summary.HasVerifiedSignatures
 		if summary.ObservedMs != nil {
@@ -212,7 +213,7 @@ func (e *evaluation) reportBlocks(commits commitTimes, endMs int64) {
 	var previousNonEmptyHeight uint64
 	for _, block := range e.chain[1:] {
 		atMs := commits[block.Height]
-		e.Blocks = append(e.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount, block.ClientCount})
+		e.Blocks = append(e.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount, block.ClientCount - block.AuxiliaryCount})
 		e.LongestGapMs = max(e.LongestGapMs, min(atMs, endMs)-previousMs)
 		previousMs = max(atMs, 0)
 		if block.ClientCount > 0 {

@@ -46,6 +46,7 @@ const (
 	KindDuplicateExecution Kind = "duplicate_execution"
 	// KindDoublePayment means that two signed copies of one keyed payment succeed, even if different
 	// machines sent them or no client got an answer. Copies are related by trace line, not by key.
+	// It also means that calls of PayOnce with one payer and ID paid twice.
 	KindDoublePayment Kind = "double_payment"
 	// KindUnsentTransaction means that a block has a client transaction that no history lists. Blocks
 	// that were on disk before the run are exempt.
@@ -54,7 +55,7 @@ const (
 	// or for another network.
 	KindInvalidTransaction Kind = "invalid_transaction"
 	// KindWrongResult means that a committed result differs from the model's, or a client's from the
-	// committed one.
+	// committed one, or that PayOnce paid other contents or reported a false status.
 	KindWrongResult Kind = "wrong_result"
 	// KindWrongRefusal means that a valid line is refused for its content, or a transaction executes
 	// despite a final refusal such as expired, or despite any refusal of the only line that sent it.

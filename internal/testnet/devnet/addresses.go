@@ -77,18 +77,25 @@ func (n *Network) ListEndpoints() (endpoints []string) {
 // NewClient returns a client whose endpoint i is validator i. Close closes it.
 func (n *Network) NewClient() (*client.Client, error) { return n.createClient(mainClient) }
 
-func (n *Network) createClient(kind clientKind) (connection *client.Client, err error) {
+func (n *Network) buildClientConfig(kind clientKind) (settings client.Config, err error) {
 	checkpoint := n.Genesis.Checkpoint()
-	settings := client.Config{Endpoints: n.ListEndpoints(), Genesis: checkpoint.Header.ComputeHash(), Checkpoint: &checkpoint}
+	settings = client.Config{Endpoints: n.ListEndpoints(), Genesis: checkpoint.Header.ComputeHash(), Checkpoint: &checkpoint}
 	settings.MaxOverloadRetries = n.options.MaxOverloadRetries
 	if n.options.Fleet != nil {
 		certificatePath, _, _ := n.getCredentialPaths()
-		if settings.TLS, err = client.LoadTLSConfig(certificatePath); err != nil {
-			return nil, err
-		}
+		settings.TLS, err = client.LoadTLSConfig(certificatePath)
 		settings.Token = n.deriveToken(kind.formatName(n.options.Fleet.MachineIndex))
 	}
-	if connection, err = client.New(settings); err != nil {
+	return settings, err
+}
+
+func (n *Network) createClient(kind clientKind) (*client.Client, error) {
+	settings, err := n.buildClientConfig(kind)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := client.New(settings)
+	if err != nil {
 		return nil, err
 	}
 	n.cleanups = append(n.cleanups, func() { connection.Close() })

@@ -199,6 +199,7 @@ func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
 	config.HistoryPath, config.Progress, config.SignAheadCount = r.getHistoryPath(), &r.progress, r.SignAheadCount
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	config.OpenPayer = func(endpoint int) (loadgen.Payer, error) { return r.network.openPayer(ctx, endpoint) }
 	if err := r.addCompetingClients(ctx, &config); err != nil {
 		return err
 	}
@@ -289,7 +290,7 @@ func (r *runner) enableModel(config *checker.Config) {
 func (r *runner) checkStoppedNetwork(ctx context.Context) error {
 	var summarizer sync.WaitGroup
 	summarizer.Go(r.summarizeValidators) // It and NewChecker each read every balance.
-	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime, InitialHeight: r.initialHeight}
+	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime, InitialHeight: r.initialHeight, LastLine: r.Trace.OperationCount + 1}
 	r.enableModel(&config)
 	history, err := checker.NewChecker(config)
 	summarizer.Wait()

@@ -134,7 +134,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * parallel.WorkerCount()))
 	clients := r.Fleet.listMachines(RoleClient)
 	config := checker.Config{
-		Genesis: r.network.Genesis, StartTime: r.startTime,
+		Genesis: r.network.Genesis, StartTime: r.startTime, LastLine: r.Trace.OperationCount + 1,
 		ShardIndex: slices.Index(clients, r.Fleet.MachineIndex), ShardCount: len(clients),
 	}
 	hasModel := config.ShardIndex == 0

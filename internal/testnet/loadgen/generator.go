@@ -48,8 +48,10 @@ type Workload struct {
 	ResubmitShare float64
 	// KeyedShare is the share of payments that have an idempotency key.
 	KeyedShare float64
-	// ResignShare and CancelShare are the shares of lines that sign an earlier keyed
-	// payment again, and that cancel its key.
+	// PaymentIDShare is the share of payments that have a payment ID instead. Such a transfer also has a reference.
+	PaymentIDShare float64
+	// ResignShare is the share of lines that sign an earlier keyed payment again or repeat
+	// one with an ID, and CancelShare that of the lines that cancel a key.
 	ResignShare, CancelShare float64
 }
 
@@ -80,8 +82,9 @@ func (w Workload) validate() error {
 	checkRange("keyed share", w.KeyedShare, 1)
 	checkRange("resign share", w.ResignShare, 1)
 	checkRange("cancel share", w.CancelShare, 1)
-	if w.KeyedShare == 0 && w.ResignShare+w.CancelShare > 0 {
-		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share above 0"))
+	checkRange("payment ID share", w.PaymentIDShare, 1)
+	if w.KeyedShare == 0 && (w.CancelShare > 0 || w.ResignShare > 0 && w.PaymentIDShare == 0) {
+		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share above 0; for a resign share, a payment ID share suffices"))
 	}
 	remainingMs := float64(maxDurationMs)
 	for _, phase := range w.Phases {
@@ -100,7 +103,8 @@ type generator struct {
 	accounts, nodes Zipf
 	nodeOrder       []int
 	newAccountCount uint64
-	keyedLines      []uint64
+	// repeatableLines holds keyedLines and the lines with a payment ID.
+	keyedLines, repeatableLines []uint64
 }
 
 func (w Workload) generateOperations(yield func(Operation, error) bool) {
@@ -124,11 +128,10 @@ func (w Workload) generateOperations(yield func(Operation, error) bool) {
 
 func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
 
-// drawKeyedLine draws the age of a payment log-uniformly, so that some are still
+// drawEarlierLine draws the age of a payment log-uniformly, so that some are still
 // pending and others have long expired.
-func (g *generator) drawKeyedLine() uint64 {
-	count := len(g.keyedLines)
-	return g.keyedLines[count-int(math.Pow(float64(count), g.keyRandom.Float64()))]
+func (g *generator) drawEarlierLine(lines []uint64) uint64 {
+	return lines[len(lines)-int(math.Pow(float64(len(lines)), g.keyRandom.Float64()))]
 }
 
 func (g *generator) drawOperation(line uint64, atMs int64) Operation {
@@ -137,11 +140,11 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 	case line > firstOperationLine && g.drawBool(g.ResubmitShare):
 		operation.Kind, operation.TargetLine = KindResubmit, firstOperationLine+g.random.Uint64N(line-firstOperationLine)
 		return operation
-	case len(g.keyedLines) > 0 && g.keyRandom.Float64() < g.ResignShare:
-		operation.Kind, operation.TargetLine = KindResign, g.drawKeyedLine()
+	case len(g.repeatableLines) > 0 && g.keyRandom.Float64() < g.ResignShare:
+		operation.Kind, operation.TargetLine = KindResign, g.drawEarlierLine(g.repeatableLines)
 		return operation
 	case len(g.keyedLines) > 0 && g.keyRandom.Float64() < g.CancelShare:
-		operation.Kind, operation.TargetLine = KindCancel, g.drawKeyedLine()
+		operation.Kind, operation.TargetLine = KindCancel, g.drawEarlierLine(g.keyedLines)
 		return operation
 	case g.drawBool(g.SettlementShare):
 		operation.Kind, operation.Legs = KindSettlement, g.drawCycle()
@@ -158,10 +161,25 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 	if g.drawBool(g.OverdraftShare) {
 		operation.Legs[0].Amount = overdraftAmount
 	}
-	if g.keyRandom.Float64() < g.KeyedShare {
-		operation.IsKeyed, g.keyedLines = true, append(g.keyedLines, line)
-	}
+	g.drawIdentity(&operation)
 	return operation
+}
+
+// drawIdentity gives a payment an ID, a key or neither.
+func (g *generator) drawIdentity(operation *Operation) {
+	switch {
+	case g.PaymentIDShare > 0 && g.keyRandom.Float64() < g.PaymentIDShare:
+		// The seed keeps the IDs of a run with --continue apart from those of the earlier runs.
+		operation.PaymentID = "PAY-" + strconv.FormatUint(g.Seed, 36) + "-" + strconv.FormatUint(operation.Line, 10)
+		if operation.Kind == KindTransfer {
+			operation.Reference = "INV-" + strconv.FormatUint(operation.Line, 10)
+		}
+	case g.keyRandom.Float64() < g.KeyedShare:
+		operation.IsKeyed, g.keyedLines = true, append(g.keyedLines, operation.Line)
+	default:
+		return
+	}
+	g.repeatableLines = append(g.repeatableLines, operation.Line)
 }
 
 func (g *generator) drawNode() int {

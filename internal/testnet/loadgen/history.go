@@ -38,10 +38,12 @@ type HistoryRecord struct {
 	Op OperationKind `json:"op"`
 	// Node is the endpoint that was tried first.
 	Node int                    `json:"node"`
-	ID   protocol.TransactionID `json:"id"`
+	ID   protocol.TransactionID `json:"id,omitzero"`
+	// Payment is set for a line with a payment ID. ID is then that of the receipt's transaction.
+	Payment *PaymentRecord `json:"payment,omitempty"`
 	// OriginalLine is the line that first sent the bytes of a resubmission.
 	OriginalLine uint64 `json:"original_line,omitempty"`
-	// PaymentLine is equal in all lines that send or cancel one keyed payment, if
+	// PaymentLine is equal in all lines that send or cancel one keyed payment or payment ID, if
 	// there are several. It is the first of them.
 	PaymentLine uint64 `json:"payment_line,omitempty"`
 	// IsResubmitted means that a later line, on any machine, sends the same bytes.
@@ -52,7 +54,7 @@ type HistoryRecord struct {
 	PermittedRefusal protocol.RefusalCode `json:"permitted_refusal,omitempty"`
 	// WasInactive means that a node answered feature_not_active, whatever the outcome.
 	WasInactive bool `json:"was_inactive,omitempty"`
-	// Error explains an unanswered line.
+	// Error explains an unanswered line, or came with the result of PayOnce.
 	Error string `json:"error,omitempty"`
 }
 

@@ -31,6 +31,8 @@ type Config struct {
 	// LightClient, if set, sends the lines of isLightLine, and
 	// ResubmissionClient, if set, sends the resubmissions.
 	LightClient, ResubmissionClient Client
+	// OpenPayer returns the client for the payment IDs that try endpoint first. Only a trace with payment IDs needs it.
+	OpenPayer func(endpoint int) (Payer, error)
 	// NodeCount is the number of Client's endpoints. Node n of the trace is
 	// endpoint n modulo NodeCount; lines without a node are spread evenly.
 	NodeCount int
@@ -38,7 +40,7 @@ type Config struct {
 	// StartTime is zero on the trace clock, the same on every machine.
 	StartTime time.Time
 	// IsSelected picks this machine's lines; nil picks all. Across machines it
-	// must pick each line exactly once.
+	// must pick each line exactly once. The first line with a payment ID decides for all of them.
 	IsSelected  func(line uint64, node int) bool
 	HistoryPath string
 	// ReadsBalances adds proven balance reads to the background readers.
@@ -89,7 +91,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	// A start time from another machine has no monotonic reading.
 	now := time.Now()
-	r := &runner{Config: config, origin: now.Add(config.StartTime.Sub(now))}
+	r := &runner{Config: config, origin: now.Add(config.StartTime.Sub(now)), payers: map[int]Payer{}}
 	r.Progress = cmp.Or(r.Progress, &Progress{})
 	r.DrainTimeout = cmp.Or(r.DrainTimeout, defaultDrainTimeout)
 
@@ -110,6 +112,10 @@ type runner struct {
 	origin time.Time
 	// returnedHeight is the highest height of a receipt, block or balance from Client.
 	returnedHeight atomic.Uint64
+	// payers is indexed by endpoint.
+	payers map[int]Payer
+	// paymentCount counts the calls of PayOnce in progress.
+	paymentCount atomic.Int64
 }
 
 func (r *runner) raiseReturnedHeight(height uint64) {

@@ -26,8 +26,9 @@ const (
 // signBatches, submitBatch, writeHistory.
 type batch struct {
 	records []HistoryRecord
-	// transactions has a nil element for a line that could not be encoded.
+	// transactions has a nil element for a line that could not be encoded, or has an element in calls.
 	transactions        []*protocol.Transaction
+	calls               []*paymentCall
 	signing, unanswered sync.WaitGroup
 }
 
@@ -94,16 +95,28 @@ func (r *runner) signBatches(ctx context.Context, signed chan<- *batch) error {
 			return err
 		}
 		entry.scheduled.Node = r.selectEndpoint(entry.scheduled)
-		if r.IsSelected == nil || r.IsSelected(entry.scheduled.Line, entry.scheduled.Node) {
-			submissions = append(submissions, entry)
+		if !r.isSelected(entry.scheduled) {
+			continue
 		}
-		if len(submissions) == batchSize {
+		if entry.original.PaymentID != "" {
+			if entry.payer, err = r.openPayer(entry.scheduled.Node); err != nil {
+				return err
+			}
+		}
+		if submissions = append(submissions, entry); len(submissions) == batchSize {
 			if err := flushBatch(); err != nil {
 				return err
 			}
 		}
 	}
 	return flushBatch()
+}
+
+func (r *runner) isSelected(operation Operation) bool {
+	if repeat, isRepeated := r.Trace.repeatedIDs[operation.Line]; isRepeated {
+		operation = Operation{Line: repeat.firstLine, Node: repeat.firstNode}
+	}
+	return r.IsSelected == nil || r.IsSelected(operation.Line, r.selectEndpoint(operation))
 }
 
 func (r *runner) selectEndpoint(operation Operation) int {
@@ -115,6 +128,7 @@ func (r *runner) selectEndpoint(operation Operation) int {
 
 func (r *runner) fillBatch(b *batch, submissions []submission, signer *Signer) {
 	b.records, b.transactions = make([]HistoryRecord, len(submissions)), make([]*protocol.Transaction, len(submissions))
+	b.calls = make([]*paymentCall, len(submissions))
 	for index, entry := range submissions {
 		record := &b.records[index]
 		*record = HistoryRecord{
@@ -124,6 +138,10 @@ func (r *runner) fillBatch(b *batch, submissions []submission, signer *Signer) {
 		}
 		if record.Op == KindResubmit {
 			record.OriginalLine = entry.original.Line
+		}
+		if entry.payer != nil {
+			b.calls[index] = signer.preparePayment(entry.payer, entry.original, record)
+			continue
 		}
 		transaction, err := signer.SignOperation(entry.original)
 		if err != nil {
@@ -140,20 +158,23 @@ func (r *runner) submitBatch(ctx context.Context, b *batch) {
 	for index, transaction := range b.transactions {
 		select {
 		case <-r.Stop:
-			b.records, b.transactions = b.records[:index], nil
+			b.records, b.transactions, b.calls = b.records[:index], nil, nil
 			return
 		default:
 		}
 		record := &b.records[index]
 		r.waitUntil(ctx, record.AtMs)
 		r.Progress.Sent.Add(1)
-		if transaction == nil {
+		switch {
+		case b.calls[index] != nil:
+			r.startPayment(ctx, b.calls[index], record, &b.unanswered)
+		case transaction != nil:
+			r.submitTransaction(ctx, transaction, record, &b.unanswered)
+		default:
 			r.Progress.addOutcome(record.Outcome)
-			continue
 		}
-		r.submitTransaction(ctx, transaction, record, &b.unanswered)
 	}
-	b.transactions = nil
+	b.transactions, b.calls = nil, nil
 }
 
 func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Transaction, record *HistoryRecord, unanswered *sync.WaitGroup) {
@@ -180,7 +201,7 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 
 // isLightLine selects one line in 997, a prime, so that every client machine has some.
 func (r *runner) isLightLine(record *HistoryRecord) bool {
-	return r.LightClient != nil && record.Line%997 == 0 && record.Op != KindResubmit
+	return r.LightClient != nil && record.Line%997 == 0 && record.Op != KindResubmit && record.Payment == nil
 }
 
 func (r *runner) selectClient(record *HistoryRecord) Client {

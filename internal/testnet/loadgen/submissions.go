@@ -10,9 +10,11 @@ import (
 // differ only in a line that refers to another.
 type submission struct {
 	scheduled, original Operation
-	// paymentLine first described the keyed payment that this line sends or cancels.
+	// paymentLine first described the keyed payment, or used the payment ID, that this line sends or cancels.
 	// It is 0 for a payment that no other line refers to.
 	paymentLine uint64
+	// payer is set by the sender if original has a payment ID.
+	payer Payer
 }
 
 // resolveSubmissions streams the trace with each reference to a line resolved. Like an
@@ -35,7 +37,10 @@ func (t *Trace) resolveSubmissions(yield func(submission, error) bool) {
 			if t.targets[operation.TargetLine].lastLine == operation.Line {
 				delete(retained, operation.TargetLine)
 			}
-			entry = submission{operation, deriveOperation(operation, target.original), target.paymentLine}
+			entry = submission{scheduled: operation, original: deriveOperation(operation, target.original), paymentLine: target.paymentLine}
+		}
+		if repeat, isRepeated := t.repeatedIDs[operation.Line]; isRepeated {
+			entry.paymentLine = repeat.firstLine
 		}
 		if _, isTarget := t.targets[operation.Line]; isTarget {
 			if operation.IsKeyed {

@@ -6,6 +6,7 @@ package loadgen
 
 import (
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"math"
 
@@ -61,6 +62,8 @@ type Operation struct {
 	Reference string
 	// IsKeyed gives a payment an idempotency key.
 	IsKeyed bool
+	// PaymentID makes the SDK's PayOnce pay the line. A resubmit or resign of that line repeats the call.
+	PaymentID string
 	// KeyIndex is the index of that key. The sender assigns it; no trace file holds it.
 	KeyIndex uint64
 	// TargetLine is the line that a resubmit, resign or cancel refers to.
@@ -89,6 +92,8 @@ type Trace struct {
 	// targets holds the lines that later ones refer to, so that a sender retains
 	// only those lines, and only for as long as needed.
 	targets map[uint64]targetUsage
+	// repeatedIDs is indexed by line.
+	repeatedIDs map[uint64]repeatedID
 }
 
 // targetUsage describes the later lines that refer to one line.
@@ -101,6 +106,7 @@ type targetUsage struct {
 func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation, error]) (*Trace, error) {
 	trace := &Trace{Header: header, Phases: phases, operations: operations, targets: map[uint64]targetUsage{}}
 	isKeyedPayment := make([]bool, firstOperationLine)
+	paymentIDs := paymentIDIndex{seed: maphash.MakeSeed()}
 	for operation, err := range operations {
 		if err != nil {
 			return nil, err
@@ -110,14 +116,19 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 		trace.NodeCount = max(trace.NodeCount, operation.Node+1)
 		kind, target := operation.Kind, operation.TargetLine
 		isKeyedPayment = append(isKeyedPayment, operation.IsKeyed || isKeyedPayment[target] && kind != KindCancel)
+		if operation.PaymentID != "" {
+			paymentIDs.addPayment(operation)
+		}
 		if target == 0 {
 			continue
 		}
-		if kind != KindResubmit && !isKeyedPayment[target] {
+		repeatsID := kind != KindCancel && paymentIDs.addRepeat(operation)
+		if kind != KindResubmit && !isKeyedPayment[target] && !repeatsID {
 			return nil, fmt.Errorf(`trace line %d: %s names line %d, expected a payment with "keyed": true`, operation.Line, kind, target)
 		}
-		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit}
+		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit && !repeatsID}
 	}
+	trace.repeatedIDs = paymentIDs.listRepeats()
 	return trace, nil
 }
 

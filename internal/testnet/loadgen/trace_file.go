@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 )
 
 // jsonAmount is written as a JSON number and read from a number or a string,
@@ -41,6 +42,7 @@ type jsonOperation struct {
 	Reference  string    `json:"reference,omitempty"`
 	Legs       []jsonLeg `json:"legs,omitzero"`
 	IsKeyed    bool      `json:"keyed,omitempty"`
+	PaymentID  *string   `json:"payment_id,omitempty"`
 	TargetLine uint64    `json:"line,omitempty"`
 	Node       *uint16   `json:"node,omitempty"`
 }
@@ -113,6 +115,12 @@ func parseOperation(line uint64, text []byte) (Operation, error) {
 	default:
 		err = fmt.Errorf("op is %q, expected transfer, settlement, resubmit, resign or cancel", parsed.Kind)
 	}
+	if err == nil && parsed.PaymentID != nil {
+		operation.PaymentID = *parsed.PaymentID
+		if err = record.ValidateID(operation.PaymentID); operation.TargetLine != 0 || operation.IsKeyed {
+			err = errors.New(`payment_id needs a transfer or a settlement without "keyed"`)
+		}
+	}
 	return operation, err
 }
 
@@ -157,6 +165,9 @@ func formatOperation(operation Operation) jsonOperation {
 	formatted := jsonOperation{
 		AtMs: new(float64(operation.AtMs)), Kind: operation.Kind,
 		Reference: operation.Reference, IsKeyed: operation.IsKeyed, TargetLine: operation.TargetLine,
+	}
+	if operation.PaymentID != "" {
+		formatted.PaymentID = &operation.PaymentID
 	}
 	if operation.Node != AnyNode {
 		formatted.Node = new(uint16(operation.Node))

@@ -1,0 +1,106 @@
+package loadgen
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+// maxConcurrentPayments bounds the calls of PayOnce in progress, each of which
+// has a goroutine. A line beyond it is refused as overloaded without a call.
+const maxConcurrentPayments = 250_000
+
+// Payer is the part of *client.Client that pays the lines with a payment ID.
+type Payer interface {
+	PayOnce(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error)
+}
+
+// paymentCall is one call of PayOnce. The SDK builds the transactions itself,
+// so the call learns of them as an external signer would: from the digests.
+type paymentCall struct {
+	payer   Payer
+	payment client.Payment
+	signers []protocol.Signer
+
+	mutex  sync.Mutex
+	signed []Fingerprint
+}
+
+type recordingSigner struct {
+	*protocol.PrivateKey
+	call *paymentCall
+}
+
+// SignDigest implements protocol.Signer.
+func (s recordingSigner) SignDigest(digest protocol.Hash) (protocol.Signature, error) {
+	s.call.mutex.Lock()
+	if fingerprint := NewFingerprint(digest); !slices.Contains(s.call.signed, fingerprint) {
+		s.call.signed = append(s.call.signed, fingerprint)
+	}
+	s.call.mutex.Unlock()
+	return s.Sign(digest), nil
+}
+
+// openPayer is called by one goroutine, ahead of the first line for endpoint.
+func (r *runner) openPayer(endpoint int) (payer Payer, err error) {
+	if r.payers[endpoint] == nil {
+		r.payers[endpoint], err = r.OpenPayer(endpoint)
+	}
+	return r.payers[endpoint], err
+}
+
+// preparePayment does the work that can precede the line's send time.
+func (s *Signer) preparePayment(payer Payer, operation Operation, record *HistoryRecord) *paymentCall {
+	call := &paymentCall{payer: payer, payment: client.Payment{ID: operation.PaymentID, Reference: operation.Reference}}
+	for _, account := range operation.listSigners() {
+		call.signers = append(call.signers, recordingSigner{s.keys.getKey(account).key, call})
+	}
+	var legHashes []uint64
+	for _, leg := range operation.Legs {
+		legHashes = append(legHashes, HashLeg(s.keys.getKey(leg.From).address, s.keys.getKey(leg.To).address, leg.Asset, leg.Amount))
+	}
+	record.Version = keyed.Version
+	record.Payment = &PaymentRecord{
+		ID: operation.PaymentID, ContentsHash: HashContents(legHashes, operation.Reference), SpellingHash: hashSpelling(legHashes, operation.PaymentID),
+	}
+	operation.Reference = ""
+	call.payment.Operation = s.buildPayload(operation)
+	return call
+}
+
+func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *HistoryRecord, unanswered *sync.WaitGroup) {
+	record.LatenessMs = r.readClockMs() - record.AtMs
+	if r.paymentCount.Load() >= maxConcurrentPayments {
+		record.DoneMs = r.readClockMs()
+		record.setAnswer(nil, protocol.NewRefusal(protocol.RefusalOverloaded, "%d calls of PayOnce are in progress", maxConcurrentPayments))
+		r.Progress.addOutcome(record.Outcome)
+		return
+	}
+	r.paymentCount.Add(1)
+	unanswered.Go(func() {
+		defer r.paymentCount.Add(-1)
+		result, err := call.payer.PayOnce(ctx, call.payment, call.signers...)
+		record.DoneMs = r.readClockMs()
+		record.setPaymentResult(result, err)
+		call.mutex.Lock()
+		record.Payment.Signed = slices.Clone(call.signed) // The SDK discards any later signature.
+		call.mutex.Unlock()
+		r.Progress.addOutcome(record.Outcome)
+	})
+}
+
+func (r *HistoryRecord) setPaymentResult(result client.PaymentResult, err error) {
+	r.Payment.Status, r.Payment.IsPaid = result.Status, result.IsPaid
+	if result.Receipt == nil {
+		r.setAnswer(nil, err)
+		return
+	}
+	r.setAnswer(result.Receipt, nil)
+	if r.ID = result.Receipt.Result.ID; err != nil {
+		r.Error = err.Error()
+	}
+}
