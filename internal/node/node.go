@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/consensus/timeline"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -48,6 +49,7 @@ type Node struct {
 	receipts *receiptReader
 	fork     *forkCheckpoint
 	metrics  *metrics
+	timeline *timeline.Recorder
 	// deliveries carries outcomes from the event loop to the waiters.
 	deliveries     chan func()
 	signatureSlots signatureSlots
@@ -92,13 +94,14 @@ func Open(options Options) (*Node, error) {
 	n.nextCommit.Store(new(make(chan struct{})))
 	n.network = newNetwork(options, document, n.loop)
 	n.health.recordDecision(n.chain.Head().Header.Height)
+	n.timeline = timeline.NewRecorder(key.PublicKey(), n.loop.Now(), time.Now(), describeTimelineHead(n.chain.Head()))
 	n.replica, err = replica.New(replica.Config{
 		Key: key, Chain: n.chain, SignerState: storage.signer.GetState(), Bodies: storage.bodies, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints, Boot: readBoot(n.loop.Now()),
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
-		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log),
+		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline,
 	}, environment{n.loop, n.network, storage.signer}, observer{n})
 	if err == nil {
 		err = n.openMaintenance(key.PublicKey())

@@ -14,6 +14,7 @@ type observer struct{ *Node }
 
 func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
 	startedAt := time.Now()
+	o.timeline.RecordReceipts(o.loop.Now(), certified.Certificate.Ballot)
 	o.acknowledgedHeight.Store(certified.Header.Height)
 	o.health.recordDecision(certified.Header.Height)
 	o.deliveries <- func() {
@@ -23,6 +24,7 @@ func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *c
 }
 
 func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
+	o.timeline.RecordCommit(o.loop.Now(), time.Now(), head.CertifiedHeader, describeTimelineHead(head))
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
 	block := &blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree}
 	o.receipts.addLatestBlock(block)
@@ -65,6 +67,7 @@ func (o observer) HandleFailure(err error) { o.loop.stop(err) }
 
 func (o observer) ObserveStage(stage replica.Stage, duration time.Duration) {
 	o.metrics.observeStage(stage, duration)
+	o.timeline.RecordWork(stage, duration)
 	if stage == replica.StageCommit {
 		o.metrics.latency.recordCommit(o.chain.Head().Header.Height, duration)
 	}

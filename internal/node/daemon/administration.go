@@ -10,7 +10,7 @@ import (
 	"nerova.example/ledger/internal/operations/adminsocket"
 )
 
-// serveAdministration serves profiles, metrics, backup and repair on admin.sock,
+// serveAdministration serves profiles, metrics, timelines, backup and repair on admin.sock,
 // to the node's own user. A failure does not keep the node from voting.
 func serveAdministration(options node.Options, running service, metrics http.Handler) (stop func()) {
 	mux := http.NewServeMux()
@@ -23,6 +23,7 @@ func serveAdministration(options node.Options, running service, metrics http.Han
 		registerMaintenance(mux, running)
 		registerBackup(mux, running)
 		registerReplay(mux, running)
+		registerTimelines(mux, running)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() {

@@ -17,6 +17,7 @@ import (
 	"nerova.example/ledger/internal/node/monitoring"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/storage/blocklog"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -35,6 +36,7 @@ type Ledger interface {
 	ReadHeader(height uint64) (protocol.CertifiedHeader, error)
 	ReadRecord(height uint64) (*blocklog.Record, error)
 	GetBlockLatency(height uint64) nodeinfo.BlockLatency
+	GetTimeline(height uint64) (*nerovav1.GetTimelineResponse, error)
 	FindTransaction(id protocol.TransactionID) nodeinfo.TransactionState
 	ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (*trie.Proof, *protocol.CertifiedHeader, error)
 }

@@ -31,6 +31,7 @@ type searchResult struct {
 
 type blockDetail struct {
 	blockSummary
+	timelineDetail
 	StateRoot protocol.Hash `json:"state_root"`
 	// Transactions is a page of at most PageSize, from index FirstIndex.
 	FirstIndex   int                  `json:"first_index"`
@@ -152,7 +153,7 @@ func (s *server) findBlock(height uint64, firstIndex int, system *rules.System) 
 	}
 	block := &blockDetail{
 		blockSummary: summarizeBlock(record.CertifiedHeader, system.Validators), StateRoot: record.Header.StateRoot,
-		FirstIndex: firstIndex, PageSize: maxListedTransactions,
+		FirstIndex: firstIndex, PageSize: maxListedTransactions, timelineDetail: s.describeTimeline(height),
 	}
 	for index := firstIndex; index < min(len(record.Transactions), firstIndex+maxListedTransactions); index++ {
 		transaction, err := describeTransaction(record, index, system)

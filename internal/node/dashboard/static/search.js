@@ -5,6 +5,7 @@ import {
   createBadge, createCode, createElement, createExactText, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren,
 } from "./elements.js";
 import { abbreviateHash, formatAmount, formatCode, formatDateTime, formatNumber, formatProposer } from "./format.js";
+import { describeTimeline } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const STALE_DELAY_MS = 2000;
@@ -103,6 +104,8 @@ function describeBlock(block) {
       Certificate: `${block.signature_count} signatures in round ${block.round}, protocol version ${block.protocol_version}`,
       Transactions: [formatNumber(block.transaction_count), describePage(block)],
     }),
+    block.first_index === 0 && describeTimeline(block.timeline, block.timeline_error),
+    transactions.length > 0 && createHeading("Transactions"),
     transactions.length > 0 && createTable(transactions, [
       ["Index", (transaction) => transaction.index],
       ["ID", (transaction) => createHashLink(transaction.id)],
