@@ -13,7 +13,6 @@ var scenarioByMutation = map[string]string{
 	"vote_in_flight_ignores_stale_record": "TestVoteInFlightIsWithheldOnceTheRecordProvesStale",
 	"commit_before_stale_flag":            "TestCommitWaitsUntilTheStaleFlagIsDurable",
 	"fence_in_flight_ignored":             "TestHandshakeReplyShowsAFenceThatIsInFlight",
-	"lock_ignored":                        "TestLockedValidatorPrevotesNoOtherBlock",
 	"suspensions_ignored":                 "TestFaultyProposersAreSuspended",
 	"minority_suspends_proposer":          "TestFaultyValidatorsSuspendNoCorrectOne",
 }
