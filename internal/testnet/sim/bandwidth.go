@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/network/transport"
@@ -36,6 +37,8 @@ type accessLink struct {
 	preemptedTime time.Duration
 	// consensusFreeAt ends the transmission of the last consensus message, and consensusDoneAt its wait in the buffer.
 	consensusFreeAt, consensusDoneAt time.Duration
+	// pending holds the completions that are scheduled at the current rate, in the order of scheduling.
+	pending []*func()
 }
 
 func (l *accessLink) computeDuration(byteCount int) time.Duration {
@@ -52,7 +55,7 @@ func (l *accessLink) getBacklog() time.Duration { return l.computeDuration(l.que
 func (s *simulation) passAccessLink(l *accessLink, added transmission) {
 	added.size += frameOverheadBytes
 	switch {
-	case l.bitRate == 0 && l.queuedBytes == 0 && l.consensusDoneAt < s.now:
+	case l.bitRate == 0 && l.queuedBytes == 0 && len(l.pending) == 0:
 		added.done()
 	case added.lane == transport.LaneConsensus:
 		duration := l.computeDuration(added.size)
@@ -61,7 +64,7 @@ func (s *simulation) passAccessLink(l *accessLink, added transmission) {
 		}
 		l.consensusFreeAt = max(l.consensusFreeAt, s.now) + duration
 		l.consensusDoneAt = max(l.consensusDoneAt, l.consensusFreeAt+min(l.getBacklog(), maxBufferDelay))
-		s.scheduleAt(l.consensusDoneAt, added.done)
+		s.scheduleCompletion(l, l.consensusDoneAt, added.done)
 	default:
 		isIdle := l.queuedBytes == 0
 		l.queue, l.queuedBytes = append(l.queue, added), l.queuedBytes+added.size
@@ -79,7 +82,7 @@ func (s *simulation) startTransmission(l *accessLink) {
 			l.queuedBytes -= next.size
 			continue
 		}
-		s.scheduleAfter(l.computeDuration(next.size)+l.preemptedTime, func() {
+		s.scheduleCompletion(l, s.now+l.computeDuration(next.size)+l.preemptedTime, func() {
 			l.queuedBytes -= next.size
 			s.startTransmission(l)
 			next.done()
@@ -87,6 +90,26 @@ func (s *simulation) startTransmission(l *accessLink) {
 		break
 	}
 	l.preemptedTime = 0
+}
+
+// scheduleCompletion calls done at dueAt, or earlier in removeLimit.
+func (s *simulation) scheduleCompletion(l *accessLink, dueAt time.Duration, done func()) {
+	l.pending = append(l.pending, &done)
+	s.scheduleAt(dueAt, func() {
+		if index := slices.Index(l.pending, &done); index >= 0 {
+			l.pending = slices.Delete(l.pending, index, index+1)
+			done()
+		}
+	})
+}
+
+// removeLimit completes the messages in transmission at once, so that the low rate does not outlast its fault.
+func (s *simulation) removeLimit(l *accessLink) {
+	pending := l.pending
+	l.bitRate, l.pending, l.preemptedTime, l.consensusFreeAt, l.consensusDoneAt = 0, nil, 0, 0, 0
+	for _, done := range pending {
+		s.scheduleCompletion(l, s.now, *done)
+	}
 }
 
 // narrowLink limits the uplink of target, its downlink or both.
@@ -98,8 +121,7 @@ func narrowLink(s *simulation, target *host, duration time.Duration) bool {
 		return false
 	}
 	if bitRate < minOnlineBitRate {
-		// The message in transmission at the end keeps the low rate.
-		target.markImpaired(s.now + duration + maxMessageDelay)
+		target.markImpaired(s.now + duration)
 	}
 	return true
 }
@@ -111,6 +133,9 @@ func (s *simulation) limitBitRates(target *host, uplinkBitRate, downlinkBitRate 
 	}
 	s.writeTrace("%s sends at %d bit/s and receives at %d bit/s", target, uplinkBitRate, downlinkBitRate)
 	target.uplink.bitRate, target.downlink.bitRate = uplinkBitRate, downlinkBitRate
-	s.scheduleAfter(duration, func() { target.uplink.bitRate, target.downlink.bitRate = 0, 0 })
+	s.scheduleAfter(duration, func() {
+		s.removeLimit(&target.uplink)
+		s.removeLimit(&target.downlink)
+	})
 	return true
 }

@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 func requireNoViolation(t *testing.T, result Result, err error) {
@@ -101,4 +105,30 @@ func TestSummariesMergeLikeTheirResults(t *testing.T) {
 		ScheduleCount: 2, ViolationCount: 1, HeightCount: 59, MaxBlockGapMs: 3000, Violations: []Violation{{Property: "agreement"}},
 		Counters: map[string]int{"fault/kill": 3, "validators/004": 1, "validators/007": 1, "violation/agreement": 1},
 	}, actual)
+}
+
+func TestAddedMessageChangesOnlyTheDelaysOfItsLink(t *testing.T) {
+	listArrivals := func(addedCount int) map[int][]time.Duration {
+		s := newSimulation(Options{}, drawFaultlessPlan(newRandom(0), MinValidatorCount))
+		s.startStoppedHosts()
+		source, arrivals := s.hosts[0].process, map[int][]time.Duration{}
+		for _, destination := range s.hosts[1:] {
+			s.connectProcesses(source, destination.process)
+		}
+		for range addedCount {
+			s.sendMessage(source, wire.Hello{}, []protocol.PublicKey{s.hosts[1].key.PublicKey()})
+		}
+		for range 10 {
+			s.now += time.Second
+			s.sendMessage(source, wire.Hello{}, s.listKeys())
+			for _, destination := range s.hosts[1:] {
+				arrivals[destination.index] = append(arrivals[destination.index], source.links[destination.index].lastArrivals[wire.KindHello.Lane()])
+			}
+		}
+		return arrivals
+	}
+	expected, actual := listArrivals(0), listArrivals(1)
+	require.NotEqual(t, expected[1], actual[1])
+	actual[1] = expected[1]
+	require.Equal(t, expected, actual)
 }
