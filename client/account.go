@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
@@ -31,6 +32,10 @@ func (c *Client) SignFor(account protocol.Address, operation protocol.Operation,
 
 // signUntilCanceled is SignFor for an operation with an idempotency key. It discards signatures that arrive after ctx has ended.
 func (c *Client) signUntilCanceled(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (*protocol.Transaction, error) {
+	// A key in this process cannot stall, and so needs no goroutine.
+	if !slices.ContainsFunc(signers, isExternalSigner) {
+		return c.SignFor(account, operation, signers...)
+	}
 	boundContext, cancel := c.bindContext(ctx)
 	defer cancel()
 	var transaction *protocol.Transaction
@@ -46,6 +51,24 @@ func (c *Client) signUntilCanceled(ctx context.Context, account protocol.Address
 	case <-boundContext.Done():
 		return nil, fmt.Errorf("%w: wait for the signers: %w", ErrOutcomeUnknown, c.checkContext(ctx))
 	}
+}
+
+func isExternalSigner(signer protocol.Signer) bool {
+	_, isLocal := signer.(*protocol.PrivateKey)
+	return !isLocal
+}
+
+// selectSigners returns those of signers that belong to account, or nil unless they have its authority.
+func (c *Client) selectSigners(ctx context.Context, account protocol.Address, signers []protocol.Signer) ([]protocol.Signer, error) {
+	required, err := c.GetSigners(ctx, account)
+	if err != nil {
+		return nil, convertLookupError(err)
+	}
+	members := slices.DeleteFunc(slices.Clone(signers), func(signer protocol.Signer) bool { return !required.HasMember(account, signer.PublicKey()) })
+	if !required.Authorizes(account, protocol.ListPublicKeys(members)) {
+		return nil, nil
+	}
+	return members, nil
 }
 
 // SignForValidator is Sign for a proposal, an approval or a withdrawal by the governance keys of validator.

@@ -37,6 +37,7 @@ type Client struct {
 	verifier   *verifier
 	dispatcher *dispatcher
 	searches   searchCache
+	migrations migrations
 }
 
 // New returns a client. It connects to each node on first use.

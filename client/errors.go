@@ -11,6 +11,7 @@ import (
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 var (
@@ -118,4 +119,20 @@ func newUnavailableError(cause error) error {
 func hasRefusalCode(err error, codes ...protocol.RefusalCode) bool {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
 	return isRefusal && slices.Contains(codes, refusal.Code)
+}
+
+// convertLookupError gives the error of a read the meaning of those of Submit.
+func convertLookupError(err error) error {
+	switch _, isRefusal := errors.AsType[*protocol.Refusal](err); {
+	case isUnimplemented(err):
+		// A proxy's HTTP 404 and a node that has missed the upgrade give this error too.
+		refusal := protocol.NewRefusal(protocol.RefusalFeatureNotActive, "a payment ID needs protocol version %d: %v", keyed.Version, err)
+		err = &InconclusiveRefusalError{Code: refusal.Code, description: refusal.Error()}
+	case isRefusal:
+		// Wrapped, the refusal of a read would state that the payment has not executed.
+		err = fmt.Errorf("%w: look up earlier payments: %s", ErrOutcomeUnknown, err.Error())
+	case err != nil:
+		err = fmt.Errorf("%w: look up earlier payments: %w", ErrOutcomeUnknown, err)
+	}
+	return err
 }

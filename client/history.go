@@ -28,6 +28,21 @@ type history struct {
 	unlinked *protocol.Header
 	// checkpointHeight is that of Config.Checkpoint, below which transitions may be missing.
 	checkpointHeight uint64
+	// genesisVersion is 0 until the genesis header is verified.
+	genesisVersion protocol.Version
+}
+
+func (h *history) setGenesisVersion(version protocol.Version) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.genesisVersion = version
+}
+
+// getVersions returns the protocol version of the genesis, or 0, and the highest that is known to be active.
+func (h *history) getVersions() (genesis, active protocol.Version) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.genesisVersion, max(h.genesisVersion, h.latest.NextVersion)
 }
 
 func (h *history) getChain() protocol.TransitionChain {
@@ -149,7 +164,9 @@ func (h *history) addTrustedCheckpoint(checkpoint protocol.Checkpoint) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.chain = h.chain.InsertTrusted(checkpoint)
-	h.advanceTo(checkpoint.Header)
+	if h.advanceTo(checkpoint.Header); checkpoint.Header.Height == 0 {
+		h.genesisVersion = checkpoint.Header.Version
+	}
 }
 
 func (h *history) advanceTo(header protocol.Header) {

@@ -7,6 +7,7 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 )
 
 // maxKeysPerCall is the API's limit for GetKeyStatuses.
@@ -22,13 +23,17 @@ type KeyStatus struct {
 	// Block is the block after which the key had Status. If the key is open, a
 	// transaction with it whose expiry is before the block's time will never succeed.
 	Block *protocol.CertifiedHeader
+	// Record is the record of the payment ID whose key this is, or zero. Status and LastWriteHeight reflect it.
+	Record record.Record
+	// rangeStatus ignores Record.
+	rangeStatus keyed.Status
 	// hasOtherClosedKeys means that a consumed key may have been consumed below LastWriteHeight.
 	hasOtherClosedKeys bool
 }
 
 // provenRange is a key range with the block after which it had that value.
 type provenRange struct {
-	keyed.KeyRange
+	record.KeyEntries
 	block *protocol.CertifiedHeader
 }
 
@@ -73,14 +78,22 @@ func (c *Client) GetKeyStatuses(ctx context.Context, account protocol.Address, k
 	statuses := make([]KeyStatus, len(keys))
 	for index, key := range keys {
 		proven := &ranges[rangeIndexes[getFirstKeyOfRange(key)]]
-		statuses[index] = KeyStatus{Status: proven.GetStatus(key.Index), LastWriteHeight: proven.LastWriteHeight, Block: proven.block}
-		if statuses[index].Status == keyed.StatusConsumed {
-			var singleKeyRange keyed.KeyRange
-			singleKeyRange.CloseKey(key.Index, keyed.StatusConsumed, proven.LastWriteHeight)
-			statuses[index].hasOtherClosedKeys = singleKeyRange != proven.KeyRange
-		}
+		statuses[index] = proven.buildStatus(key.Index)
 	}
 	return statuses, nil
+}
+
+func (r *provenRange) buildStatus(index uint64) KeyStatus {
+	status := KeyStatus{Block: r.block, rangeStatus: r.Range.GetStatus(index)}
+	if status.Status, status.LastWriteHeight = r.GetStatus(index); index == 0 {
+		status.Record = r.Record
+	}
+	if status.Status == keyed.StatusConsumed && status.Record.Status != record.StatusPaid {
+		var singleKeyRange keyed.KeyRange
+		singleKeyRange.CloseKey(index, keyed.StatusConsumed, r.Range.LastWriteHeight)
+		status.hasOtherClosedKeys = singleKeyRange != r.Range
+	}
+	return status
 }
 
 func getFirstKeyOfRange(key protocol.IdempotencyKey) protocol.IdempotencyKey {
@@ -94,18 +107,24 @@ func (c *Client) fetchKeyRanges(ctx context.Context, e *endpoint, account protoc
 	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
 		request := &nerovav1.GetKeyStatusesRequest{Address: account.String(), IdempotencyKeys: keyTexts, MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetKeyStatuses, request)
-		return response.GetCertifiedHeader(), response.GetProofs(), err
+		// Each proof covers a range and the record beside it.
+		var proofs [][]byte
+		for _, proof := range response.GetProofs() {
+			proofs = append(proofs, proof, proof)
+		}
+		return response.GetCertifiedHeader(), proofs, err
 	}}
 	for _, key := range keys {
-		keyTexts, query.keys = append(keyTexts, key.String()), append(query.keys, keyed.ComputeStateKey(account, key))
+		rangeKey := keyed.ComputeStateKey(account, key)
+		keyTexts, query.keys = append(keyTexts, key.String()), append(query.keys, rangeKey, record.FindStateKey(rangeKey))
 	}
 	answer, err := c.readCurrentState(ctx, e, query)
 	if err != nil {
 		return nil, err
 	}
-	ranges := make([]provenRange, len(answer.values))
-	for index, value := range answer.values {
-		if ranges[index].KeyRange, err = keyed.DecodeKeyRange(value); err != nil {
+	ranges := make([]provenRange, len(answer.values)/2)
+	for index := range ranges {
+		if ranges[index].KeyEntries, err = record.DecodeKeyEntries(answer.values[2*index], answer.values[2*index+1]); err != nil {
 			return nil, fmt.Errorf("verify idempotency key %s: %w", keys[index], err)
 		}
 		ranges[index].block = answer.block

@@ -15,44 +15,54 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// PaymentStatus is what the ledger proves about a payment with an idempotency key.
-type PaymentStatus string
+// PaymentStatus is what the ledger proves about a payment with an ID or an idempotency key.
+type PaymentStatus = payment.Status
 
 // The statuses of a payment.
 const (
-	// PaymentOpen means that no payment with the key has succeeded, and one still can.
-	PaymentOpen PaymentStatus = "open"
-	// PaymentPaid means that a transaction with this account, key and contents succeeded.
-	PaymentPaid PaymentStatus = "paid"
-	// PaymentConflict means that a payment with other contents consumed the key.
-	PaymentConflict PaymentStatus = "conflict"
-	// PaymentConsumed is PaymentPaid or PaymentConflict: a payment consumed the key,
-	// but no endpoint supplies its transaction.
-	PaymentConsumed PaymentStatus = "consumed"
-	// PaymentCanceled means that no payment with the key has succeeded or ever will.
-	PaymentCanceled PaymentStatus = "canceled"
+	// PaymentOpen means that no payment with the ID or key has succeeded, and one still can.
+	PaymentOpen = payment.StatusOpen
+	// PaymentPaid means that a transaction with this account, ID or key, and contents succeeded.
+	PaymentPaid = payment.StatusPaid
+	// PaymentConflict means that a payment with other contents, or with the ID in another letter case, succeeded.
+	PaymentConflict = payment.StatusConflict
+	// PaymentConsumed is PaymentPaid or PaymentConflict: a payment without a record has succeeded, and no endpoint
+	// supplies its transaction, or the account's migration has listed the ID.
+	PaymentConsumed = payment.StatusConsumed
+	// PaymentCanceled means that no payment with the ID or key has succeeded or ever will.
+	PaymentCanceled = payment.StatusCanceled
+	// PaymentUnknown means that an earlier payment may have succeeded, for example one whose record has been pruned.
+	PaymentUnknown = payment.StatusUnknown
 )
 
 // Resolution is the verified status of a payment.
 type Resolution struct {
 	Status PaymentStatus
-	// Consumer is the successful transaction that consumed the key. It is nil unless
-	// Status is PaymentPaid or PaymentConflict.
+	// Consumer is the successful transaction that closed the ID or key. It is nil unless Status is PaymentPaid
+	// or PaymentConflict, and may be nil if the ID has a record, which makes it unnecessary: see FindPayment and WithConsumers.
 	Consumer *CommittedTransaction
 	// Block is a block at which the payment had Status.
 	Block *protocol.CertifiedHeader
+	// RecordHeight is the height that wrote the ID's record, if that record was read.
+	RecordHeight uint64
 }
 
-// ResolvePayments returns the status of each of operations, which must have idempotency
-// keys of account.
+// ResolveOption changes what ResolvePayments and VisitPayments read.
+type ResolveOption uint8
+
+// WithConsumers fills Resolution.Consumer for IDs with a record too, unless no endpoint has the block.
+const WithConsumers ResolveOption = 1
+
+// ResolvePayments returns the status of each of operations, which must have payment IDs or
+// idempotency keys of account. An ID that has a record needs no history.
 //
 // The state records one height for keyed.RangeSize keys of a series. That always locates
 // the consumer of a payment ID's key. Earlier consumers of a shared range need a backward
 // search, which fails after 30 s, or Config.RetryTimeout if longer.
-func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, operations []protocol.Operation) ([]Resolution, error) {
+func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, operations []protocol.Operation, options ...ResolveOption) ([]Resolution, error) {
 	resolutions := make([]Resolution, len(operations))
 	err := c.VisitPayments(ctx, account, len(operations), func(index int) protocol.Operation { return operations[index] },
-		func(index int, resolution Resolution) { resolutions[index] = resolution })
+		func(index int, resolution Resolution) { resolutions[index] = resolution }, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +73,7 @@ func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, 
 // It calls visit once for each index, in no fixed order, and neither function concurrently.
 func (c *Client) VisitPayments(
 	ctx context.Context, account protocol.Address, count int, getOperation func(index int) protocol.Operation, visit func(index int, resolution Resolution),
+	options ...ResolveOption,
 ) error {
 	return c.visitPayments(ctx, account, count, func(index int) (payment.Payment, error) {
 		decoded, err := payment.DecodeOperation(getOperation(index), account)
@@ -72,7 +83,7 @@ func (c *Client) VisitPayments(
 			return decoded, fmt.Errorf("the key of operations[%d] belongs to account %s, expected %s", index, decoded.Account, account)
 		}
 		return decoded, nil
-	}, visit)
+	}, visit, slices.Contains(options, WithConsumers))
 }
 
 // ResolveTransaction is ResolvePayments for the payment in body.
@@ -86,11 +97,12 @@ func (c *Client) ResolveTransaction(ctx context.Context, body protocol.Body) (Re
 
 func (c *Client) resolvePayment(ctx context.Context, contents payment.Payment) (result Resolution, err error) {
 	err = c.visitPayments(ctx, contents.Account, 1, func(int) (payment.Payment, error) { return contents, nil },
-		func(_ int, resolution Resolution) { result = resolution })
+		func(_ int, resolution Resolution) { result = resolution }, false)
 	return result, err
 }
 
-func (c *Client) visitPayments(
+// visitKeyedPayments resolves payments by their keys and by history.
+func (c *Client) visitKeyedPayments(
 	ctx context.Context, account protocol.Address, count int, getPayment func(index int) (payment.Payment, error), visit func(int, Resolution),
 ) error {
 	keys := make([]protocol.IdempotencyKey, count)
@@ -122,7 +134,7 @@ func (c *Client) visitPayments(
 			resolution := Resolution{Status: PaymentConflict, Consumer: found.buildTransaction(), Block: statuses[index].Block}
 			if contents, err := getPayment(index); err != nil {
 				return err
-			} else if found.contents.HasSameContents(contents) {
+			} else if found.contents.HasSameContents(contents) || contents.HasRecordFormat && len(contents.Legs) == 0 {
 				resolution.Status = PaymentPaid
 			}
 			visit(index, resolution)
@@ -212,7 +224,7 @@ func addBlockConsumers(addConsumer func(keyConsumer), account protocol.Address, 
 			continue
 		}
 		// A format of a later release does not decode, which leaves PaymentConsumed.
-		if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.Account == account && len(decoded.Legs) > 0 {
+		if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.UsesKeyOf(account) && len(decoded.Legs) > 0 {
 			addConsumer(keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }})
 		}
 	}
@@ -230,7 +242,7 @@ func (c *Client) addStatementConsumers(
 	var denial error
 	for _, source := range sources {
 		err := visitPages(source.Address, search.heights, func(entry *StatementEntry) error {
-			if entry.Payment.Account == search.account && len(entry.MovedLegs) > 0 {
+			if entry.Payment.UsesKeyOf(search.account) && len(entry.MovedLegs) > 0 {
 				addConsumer(keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }})
 			}
 			return nil

@@ -40,18 +40,22 @@ type StatementQuery struct {
 	PageSize uint32
 	// Reference, unless empty, selects the entries with exactly this reference.
 	Reference string
+	// PaymentID, unless empty, selects the entries that carry this ID in any letter case.
+	PaymentID string
 	// selectsMints asks for the mints that Address issued. Earlier builds return its statement instead.
 	selectsMints bool
 	// adaptsPageSize replaces PageSize by a size that suits the link to the node.
 	adaptsPageSize bool
 }
 
+func (q StatementQuery) hasFilter() bool { return q.Reference != "" || q.PaymentID != "" }
+
 func (q StatementQuery) coversPayment(contents payment.Payment) bool {
 	return contents.Involves(q.Address) || (q.selectsMints && contents.Account == q.Address)
 }
 
-// StatementEntry is a verified transaction that names the account. The result
-// protocol.ResultKeyConsumed means that an earlier payment with Payment.Key succeeded.
+// StatementEntry is a verified transaction that names the account. The results already_paid,
+// payment_conflict and key_consumed mean that an earlier payment with Payment.ID or Payment.Key succeeded.
 type StatementEntry struct {
 	CommittedTransaction
 	// Payment is what the transaction requested, whatever its result.
@@ -91,7 +95,7 @@ func (c *Client) fetchStatementPage(ctx context.Context, e *endpoint, query Stat
 		query.ToHeight = 0
 	}
 	request := &nerovav1.GetStatementRequest{
-		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference,
+		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference, PaymentId: query.PaymentID,
 		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()), SelectsMints: query.selectsMints,
 	}
 	response, err := c.requestStatement(ctx, e, request, query.adaptsPageSize)
@@ -101,8 +105,8 @@ func (c *Client) fetchStatementPage(ctx context.Context, e *endpoint, query Stat
 		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "statement ends at height %d, expected at least %d", response.GetLatestHeight(), request.GetMinHeight())
 	}
 	page, err := c.verifyStatement(ctx, e, query, response)
-	if err == nil && query.Reference != "" { // Nodes before release 5 do not filter.
-		page.Entries = slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool { return entry.Payment.Reference != query.Reference })
+	if err == nil && query.hasFilter() { // A node may lack a filter.
+		page.Entries = slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool { return !entry.Payment.MatchesFilter(query.Reference, query.PaymentID) })
 	}
 	return page, err
 }
@@ -161,7 +165,7 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 		page.Next = next
 	}
 	// Only a filter by reference makes a correct node stop within a block without an entry.
-	if page.HasMore && len(page.Entries) == 0 && (page.Next == query.From || (query.Reference == "" && page.Next.Height == query.From.Height)) {
+	if page.HasMore && len(page.Entries) == 0 && (page.Next == query.From || (!query.hasFilter() && page.Next.Height == query.From.Height)) {
 		return nil, errors.New("statement page is empty and does not advance although has_more is set")
 	}
 	return page, nil

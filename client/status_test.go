@@ -60,7 +60,7 @@ func TestCloseIsReportedWhileAConsumedKeyIsResolved(t *testing.T) {
 	ledger, key := c.newClient(Config{}), protocol.IdempotencyKey{Series: GenerateSeries()}
 	ledger.endpoints[0].service = closingService{ledger.endpoints[0].service, ledger}
 	transfer := keyed.Transfer{Transfer: protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1)}, Details: keyed.Details{Key: key}}
-	_, err := ledger.submitAndResolve(t.Context(), transfer, payment.Payment{Account: payer.PublicKey().Address(), Key: key}, []protocol.Signer{payer})
+	_, err := ledger.submitRecorded(t.Context(), transfer, payment.Payment{Account: payer.PublicKey().Address(), Key: key}, []protocol.Signer{payer})
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.NotErrorIs(t, err, ErrPaymentConsumed)
 	require.ErrorIs(t, err, ErrClosed)

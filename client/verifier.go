@@ -60,7 +60,10 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 		return nil, fmt.Errorf("decode header: %w", err)
 	}
 	if block.Header.Height == 0 {
-		return &block, v.checkGenesis(block.Header.ComputeHash().String())
+		if err = v.checkGenesis(block.Header.ComputeHash().String()); err == nil {
+			v.history.setGenesisVersion(block.Header.Version)
+		}
+		return &block, err
 	}
 	if err := v.waitForRecentPoll(ctx); err != nil {
 		return nil, err

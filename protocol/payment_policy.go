@@ -36,6 +36,11 @@ func (p PaymentPolicy) ComputeWatermarkMs(timeMs uint64) uint64 {
 	return max(p.MinCreatedMs, timeMs-min(timeMs, p.GetRetentionMs()))
 }
 
+// IsTooOld reports whether a payment is dated, and below the watermark of a block with time timeMs.
+func (p PaymentPolicy) IsTooOld(createdMs, timeMs uint64) bool {
+	return createdMs != 0 && createdMs < p.ComputeWatermarkMs(timeMs)
+}
+
 // FindLastPayableMs returns the last block time at which createdMs is not below the watermark, or 0.
 // createdMs must be at most MaxCreationLeadMs after some block's time, so that the sum cannot overflow.
 func (p PaymentPolicy) FindLastPayableMs(createdMs uint64) uint64 {

@@ -11,6 +11,8 @@ type StatementQuery struct {
 	MaxEntryCount        int
 	// Reference, unless empty, selects the transactions with exactly this reference.
 	Reference string
+	// PaymentID, unless empty, selects the transactions that carry this ID in any letter case.
+	PaymentID string
 	// SelectsMints selects the mints that Address issued, instead of the transactions that debit or credit it.
 	SelectsMints bool
 	// MinHeight is the height for which the query waits.

@@ -32,7 +32,11 @@ func MoveLegToFront(operation protocol.Operation, payer protocol.Address) protoc
 }
 
 // HasSameContents reports whether other has the kind, the reference and, in any order, the legs of p.
+// The spelling of an ID and a message digest count only if the formats of both can carry them.
 func (p Payment) HasSameContents(other Payment) bool {
+	if p.ID != "" && other.ID != "" && p.ID != other.ID || p.HasRecordFormat && other.HasRecordFormat && p.MessageDigest != other.MessageDigest {
+		return false
+	}
 	unmatched := slices.Clone(other.Legs)
 	for _, leg := range p.Legs {
 		index := slices.IndexFunc(unmatched, leg.isEqual)

@@ -23,10 +23,23 @@ const localMonths = `
 
 var localDateSyntax = regexp.MustCompile(`^(` + formatDatePattern(`(`+strings.Join(strings.Fields(localMonths), "|")+`)`) + `)\.?([ t]` + timePattern + `)?$`)
 
-// ParseFileID is ParseID for a cell of a file, which a spreadsheet in any language may have saved.
-// Outside of files, names such as "set-1" have no second spelling.
+var monthNames = func() map[string]bool {
+	names := map[string]bool{}
+	for _, name := range strings.Fields(localMonths + " jan january feb february mar march apr april may jun june jul july august sep sept september oct october nov november dec december") {
+		names[name] = true
+	}
+	return names
+}()
+
+// mayBeConverted spares most IDs the patterns: a value that starts with a letter is converted only if it starts with a month.
+func mayBeConverted(lowerCase string) bool {
+	firstWord := strings.TrimSuffix(lowerCase, strings.TrimLeft(lowerCase, "abcdefghijklmnopqrstuvwxyz"))
+	return firstWord == "" || monthNames[firstWord]
+}
+
+// ParseFileID is ParseID for a file that a spreadsheet in any language may have saved.
 func ParseFileID(text string) (ID, error) {
-	if localDateSyntax.MatchString(strings.ToLower(text)) {
+	if lowerCase := strings.ToLower(text); mayBeConverted(lowerCase) && localDateSyntax.MatchString(lowerCase) {
 		return ID{}, fmt.Errorf("payment ID %q reads as a date in some languages, so a spreadsheet would respell it: "+
 			"if it was never paid, add a prefix such as \"inv-\"; otherwise restore the spelling with which it was paid", text)
 	}

@@ -42,8 +42,8 @@ var (
 // IDs that differ only in letter case are equal. The zero value is not valid.
 type ID struct{ lowerCase string }
 
-// ParseID rejects text that has a second spelling, which would be paid again:
-// invisible characters, and values that a spreadsheet converts when it saves a file.
+// ParseID is record.ValidateID for a cell of a file. It also rejects the values that a
+// spreadsheet converts when it saves the file, whose second spelling would be paid again.
 func ParseID(text string) (ID, error) {
 	const prefixAdvice = `which a spreadsheet would respell: unless release 4 has paid it, add a prefix such as "inv-"`
 	if err := record.ValidateID(text); err != nil {
@@ -51,6 +51,7 @@ func ParseID(text string) (ID, error) {
 	}
 	lowerCase := strings.ToLower(text)
 	switch {
+	case !mayBeConverted(lowerCase):
 	case dateSyntax.MatchString(lowerCase):
 		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, %s", text, prefixAdvice)
 	case numberSyntax.MatchString(lowerCase) && !integerSyntax.MatchString(lowerCase):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -66,6 +67,11 @@ type Restriction struct {
 // Involves reports whether any leg debits or credits the account.
 func (p Payment) Involves(address protocol.Address) bool {
 	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(address) || leg.Credits(address) })
+}
+
+// MatchesFilter reports whether p has exactly reference, and id in any letter case. An empty one matches all.
+func (p Payment) MatchesFilter(reference, id string) bool {
+	return (reference == "" || p.Reference == reference) && (id == "" || strings.EqualFold(p.ID, id))
 }
 
 // ListAssets returns the asset of each leg, or that of the restriction.

@@ -121,8 +121,7 @@ func FindLocator(key *protocol.Hash) (_ Locator, isRecord bool) {
 // ComputeStateKey returns the state key of the record of the payment ID whose key has series. It shares its
 // first half with keyed.ComputeStateKey of that key, so one leaf, and thus one read or proof, covers both.
 func ComputeStateKey(account protocol.Address, series protocol.Series) protocol.Hash {
-	rangeKey := keyed.ComputeStateKey(account, protocol.IdempotencyKey{Series: series})
-	return Locator(rangeKey[:]).StateKey()
+	return FindStateKey(keyed.ComputeStateKey(account, protocol.IdempotencyKey{Series: series}))
 }
 
 // AddStateKey adds ComputeStateKey(account, series) to keys.

@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -25,7 +26,7 @@ var limitedPaths = []string{
 	nerovav1connect.LedgerServiceGetBalanceProcedure, nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStateProcedure,
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure, nerovav1connect.LedgerServiceGetStatementProcedure, nerovav1connect.LedgerServiceStreamBlocksProcedure,
 	nerovav1connect.LedgerServiceGetBalancesProcedure, nerovav1connect.LedgerServiceGetGenesisProcedure, nerovav1connect.LedgerServiceGetTransitionsProcedure,
-	nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure,
+	nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure, nerovav1connect.LedgerServiceGetPaymentStatusProcedure,
 }
 
 // getPublicStateKeys includes the zero key, which clients read to obtain the latest header.
@@ -33,7 +34,7 @@ var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
 	keys := map[protocol.Hash]bool{{}: true}
 	for _, kind := range []protocol.KeyKind{
 		protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
-		protocol.KeyGovernanceAccounts,
+		protocol.KeyGovernanceAccounts, protocol.KeyPaymentPolicy,
 	} {
 		keys[protocol.ComputeSystemKey(kind)] = true
 	}
@@ -85,11 +86,28 @@ func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int
 			refusals = append(refusals, nodeinfo.Outcome{Index: index, Refusal: errDeniedTransaction})
 			continue
 		}
-		if maxEntryCount += len(decoded.Legs); len(decoded.Legs) == 0 || !decoded.Key.IsZero() {
-			maxEntryCount++
-		}
+		maxEntryCount += countMaxEntries(transaction, &decoded)
 	}
 	return maxEntryCount, refusals
+}
+
+// countMaxEntries bounds the permanent state entries that a transaction creates.
+func countMaxEntries(transaction *protocol.Transaction, decoded *payment.Payment) int {
+	count := len(decoded.Legs)
+	switch {
+	case decoded.Migration != nil:
+		count = 1 + len(decoded.Migration.PaidSeries)
+	case len(decoded.Legs) == 0:
+		count = 1
+	case decoded.HasRecordFormat && decoded.ID == "":
+		count *= 2
+	case !decoded.Key.IsZero() && decoded.CreatedMs == 0:
+		count++
+	}
+	if transaction.Format().Version >= record.Version {
+		count += len(record.ListDelegates(transaction, decoded.ListAuthorizingAccounts()))
+	}
+	return count
 }
 
 // checkStateKey derives each key of the token's accounts, because a key does not reveal its account.
@@ -109,7 +127,7 @@ func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 	defer func(startTime time.Time) { c.quota.cpu.chargeRead(time.Since(startTime)) }(time.Now())
 	assetCount := protocol.AssetID(len(s.backend.GetSystem().Assets))
 	for _, address := range c.Accounts.ListAddresses() {
-		if key == protocol.ComputeSignersKey(address) {
+		if key == protocol.ComputeSignersKey(address) || key == record.ComputeFlagsKey(address) {
 			return nil
 		}
 		for asset := range assetCount {
@@ -121,15 +139,18 @@ func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 	return newLimitError("state key " + key.String())
 }
 
-// encodeProof gives a limited token only the entry of key, which proves nothing. A leaf
-// holds other accounts' balances, and the hash of a sibling lets anyone test a guess of them.
+// encodeProof gives a limited token only the entry of key and the payment record beside it, which proves nothing.
+// A leaf holds other accounts' balances, and the hash of a sibling lets anyone test a guess of them.
 func (c *credential) encodeProof(proof *trie.Proof, key protocol.Hash) []byte {
 	if !c.isLimited() {
 		return codec.Encode(proof)
 	}
 	var redacted trie.Proof
-	if value := proof.Leaf.FindValue(&key); value != nil {
-		redacted.Leaf = redacted.Leaf.Append(trie.Entry{Key: key, Value: value})
+	recordKey := record.FindStateKey(key)
+	for entry := range proof.Leaf.All() {
+		if entry.Key == key || entry.Key == recordKey {
+			redacted.Leaf = redacted.Leaf.Append(entry)
+		}
 	}
 	return codec.Encode(&redacted)
 }

@@ -71,7 +71,11 @@ func (c *credential) isParty(encoded []byte) bool {
 		return false
 	}
 	decoded, err := payment.Decode(transaction.Body())
+	return err == nil && c.isPartyTo(&decoded)
+}
+
+func (c *credential) isPartyTo(decoded *payment.Payment) bool {
 	isOwn := func(address *protocol.Address) bool { return address != nil && c.Accounts.Permits(*address) }
-	return err == nil && (isOwn(&decoded.Account) || (decoded.Restriction != nil && isOwn(decoded.Restriction.Holder)) ||
-		slices.ContainsFunc(decoded.Legs, func(leg payment.Leg) bool { return isOwn(leg.From) || isOwn(leg.To) }))
+	return isOwn(&decoded.Account) || (decoded.Restriction != nil && isOwn(decoded.Restriction.Holder)) ||
+		slices.ContainsFunc(decoded.Legs, func(leg payment.Leg) bool { return isOwn(leg.From) || isOwn(leg.To) })
 }

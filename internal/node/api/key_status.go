@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 )
 
 const maxKeyStatusCount = 128
@@ -53,13 +54,14 @@ func (l keyLookup) encodeResponse(proven provenValues) (*nerovav1.GetKeyStatuses
 		if rangeIndex == len(proven.values) {
 			break
 		}
-		keyRange, err := keyed.DecodeKeyRange(proven.values[rangeIndex])
+		entries, err := record.DecodeKeyEntries(proven.values[rangeIndex], proven.records[rangeIndex])
 		if err != nil {
 			return nil, err
 		}
+		status, lastWriteHeight := entries.GetStatus(key.Index)
 		response.Statuses = append(response.Statuses, &nerovav1.KeyStatus{
-			IdempotencyKey: key.String(), Status: keyRange.GetStatus(key.Index).String(),
-			ProofIndex: uint32(rangeIndex), LastWriteHeight: keyRange.LastWriteHeight,
+			IdempotencyKey: key.String(), Status: status.String(),
+			ProofIndex: uint32(rangeIndex), LastWriteHeight: lastWriteHeight,
 		})
 	}
 	return response, nil

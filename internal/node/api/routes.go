@@ -37,6 +37,7 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetBalancesProcedure:      {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true},
+	nerovav1connect.LedgerServiceGetPaymentStatusProcedure: {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},
 	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes},

@@ -8,6 +8,7 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/record"
 )
 
 // provenValue is a state value, nil if absent, with its proof.
@@ -44,7 +45,9 @@ const maxProofsSize = 1 << 20
 // provenValues holds state values, nil if absent, with their encoded proofs under one block.
 type provenValues struct {
 	values, proofs [][]byte
-	block          *protocol.CertifiedHeader
+	// records holds the value of the payment record beside each key, which only a key range can have.
+	records [][]byte
+	block   *protocol.CertifiedHeader
 }
 
 // proveKeys is proveKey for as many of keys as fit maxProofsSize, and at least one.
@@ -57,6 +60,7 @@ func (s *service) proveKeys(ctx context.Context, keys []protocol.Hash, minHeight
 		var value []byte
 		value, err = proofs[index].Verify(block.Header.StateRoot, keys[index])
 		proven.values, proven.proofs = append(proven.values, value), append(proven.proofs, getCall(ctx).encodeProof(proofs[index], keys[index]))
+		proven.records = append(proven.records, proofs[index].Leaf.FindValue(new(record.FindStateKey(keys[index]))))
 		size += len(proven.proofs[index])
 	}
 	return proven, s.convertError(ctx, err)

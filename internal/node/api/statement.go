@@ -59,7 +59,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 		return nil, s.convertError(ctx, err)
 	}
 	cost := time.Since(startedAt)
-	if query.Reference == "" && !query.SelectsMints { // Otherwise the page lacks most of the entries that were read.
+	if query.Reference == "" && query.PaymentID == "" && !query.SelectsMints { // Otherwise the page lacks most of the entries that were read.
 		cost = min(cost, estimateStatementCost(page))
 	}
 	getQuota(ctx).cpu.chargeRead(cost)
@@ -71,7 +71,7 @@ func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.State
 	address, err := protocol.ParseAddress(request.GetAddress())
 	query := nodeinfo.StatementQuery{
 		Address: address, FromHeight: max(request.GetFromHeight(), 1), FromIndex: request.GetFromIndex(), Reference: request.GetReference(),
-		SelectsMints:  request.GetSelectsMints(),
+		PaymentID: request.GetPaymentId(), SelectsMints: request.GetSelectsMints(),
 		ToHeight:      cmp.Or(request.GetToHeight(), math.MaxUint64),
 		MaxEntryCount: int(min(cmp.Or(request.GetPageSize(), defaultStatementPageSize), maxStatementPageSize)),
 	}
@@ -118,11 +118,15 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		}
 		message := &nerovav1.StatementEntry{
 			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(buffer, 0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
+			PaymentId: decoded.ID, CreatedMs: decoded.CreatedMs,
 		}
 		if entry.Receipt.Result.Code == protocol.ResultSucceeded {
 			message.Legs = encodeLegs(decoded.Legs)
 		} else {
 			message.AttemptedLegs = encodeLegs(decoded.Legs)
+		}
+		if decoded.MessageDigest != (protocol.Hash{}) {
+			message.MessageDigest = decoded.MessageDigest.String()
 		}
 		if !decoded.Key.IsZero() {
 			message.IdempotencyKey = decoded.Key.String()

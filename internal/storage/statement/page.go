@@ -107,7 +107,7 @@ func (r *pageReader) appendEntries(scan scanFunc, lastHeight uint64) error {
 		entry, err := r.entries.readEntry(key)
 		if err != nil {
 			return err
-		} else if r.query.Reference == "" || hasReference(entry.Transaction, r.query.Reference) {
+		} else if r.isSelected(entry.Transaction) {
 			page.Entries = append(page.Entries, entry)
 		}
 		page.NextHeight, page.NextIndex, hasAdvanced = height, index+1, true
@@ -124,7 +124,10 @@ func (r *pageReader) isPastDeadline() bool {
 	return time.Since(r.startTime) >= r.index.limits.maxPageDuration
 }
 
-func hasReference(transaction *protocol.Transaction, reference string) bool {
+func (r *pageReader) isSelected(transaction *protocol.Transaction) bool {
+	if r.query.Reference == "" && r.query.PaymentID == "" {
+		return true
+	}
 	decoded, _ := payment.Decode(transaction.Body()) // It was decoded when it was indexed.
-	return decoded.Reference == reference
+	return decoded.MatchesFilter(r.query.Reference, r.query.PaymentID)
 }

@@ -89,7 +89,7 @@ type GetKeyStatusesResponse struct {
 	// One for each key, in the order of the request. The list ends early, after at
 	// least one key, once the proofs exceed 1 MiB.
 	Statuses []*KeyStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
-	// Trie Proofs of KeyRanges under the header's state root.
+	// Trie Proofs of KeyRanges under the header's state root. Each also covers the payment record beside its range.
 	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	Height uint64   `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	TimeMs uint64   `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`

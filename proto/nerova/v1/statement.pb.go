@@ -39,7 +39,9 @@ type GetStatementRequest struct {
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Selects the mints that address issued, which its statement lacks, instead of that statement.
 	// The node reads every block of the range. Earlier builds lack this field.
-	SelectsMints  bool `protobuf:"varint,8,opt,name=selects_mints,json=selectsMints,proto3" json:"selects_mints,omitempty"`
+	SelectsMints bool `protobuf:"varint,8,opt,name=selects_mints,json=selectsMints,proto3" json:"selects_mints,omitempty"`
+	// Unless empty, selects the entries that carry this payment ID, in any letter case. Releases before 6 lack this field.
+	PaymentId     string `protobuf:"bytes,9,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *GetStatementRequest) GetSelectsMints() bool {
 		return x.SelectsMints
 	}
 	return false
+}
+
+func (x *GetStatementRequest) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
+	}
+	return ""
 }
 
 type GetStatementResponse struct {
@@ -302,8 +311,8 @@ type StatementEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A Transaction.
 	Transaction []byte `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// The result_code "key_consumed" means that an earlier payment with the same
-	// idempotency_key succeeded, so this copy moved nothing.
+	// The result_codes "already_paid", "payment_conflict" and "key_consumed" mean that an earlier
+	// payment with the same payment_id or idempotency_key succeeded, so this copy moved nothing.
 	Receipt *Receipt `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// transfer, mint, burn or settlement.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -314,8 +323,12 @@ type StatementEntry struct {
 	AttemptedLegs []*Leg `protobuf:"bytes,6,rep,name=attempted_legs,json=attemptedLegs,proto3" json:"attempted_legs,omitempty"`
 	// SERIES:INDEX, or empty if the payment has no key.
 	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These are empty or 0 unless the payment carries them, which needs protocol version 6.
+	PaymentId     string `protobuf:"bytes,8,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	MessageDigest string `protobuf:"bytes,9,opt,name=message_digest,json=messageDigest,proto3" json:"message_digest,omitempty"`
+	CreatedMs     uint64 `protobuf:"varint,10,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementEntry) Reset() {
@@ -397,6 +410,27 @@ func (x *StatementEntry) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *StatementEntry) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetMessageDigest() string {
+	if x != nil {
+		return x.MessageDigest
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetCreatedMs() uint64 {
+	if x != nil {
+		return x.CreatedMs
+	}
+	return 0
+}
+
 type Leg struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in a mint.
@@ -472,7 +506,7 @@ var File_nerova_v1_statement_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\n" +
-	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\x8b\x02\n" +
+	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\xaa\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
@@ -484,7 +518,9 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x06 \x01(\x04R\tminHeight\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12#\n" +
-	"\rselects_mints\x18\b \x01(\bR\fselectsMints\"\xaa\x02\n" +
+	"\rselects_mints\x18\b \x01(\bR\fselectsMints\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\t \x01(\tR\tpaymentId\"\xaa\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.nerova.v1.StatementBlockR\x06blocks\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12'\n" +
@@ -499,7 +535,7 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12)\n" +
 	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x123\n" +
-	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\x96\x02\n" +
+	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\xfb\x02\n" +
 	"\x0eStatementEntry\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.nerova.v1.ReceiptR\areceipt\x12\x12\n" +
@@ -507,7 +543,13 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\x04legs\x18\x04 \x03(\v2\x0e.nerova.v1.LegR\x04legs\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x125\n" +
 	"\x0eattempted_legs\x18\x06 \x03(\v2\x0e.nerova.v1.LegR\rattemptedLegs\x12'\n" +
-	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\"\\\n" +
+	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\b \x01(\tR\tpaymentId\x12%\n" +
+	"\x0emessage_digest\x18\t \x01(\tR\rmessageDigest\x12\x1d\n" +
+	"\n" +
+	"created_ms\x18\n" +
+	" \x01(\x04R\tcreatedMs\"\\\n" +
 	"\x03Leg\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x19\n" +

@@ -59,6 +59,9 @@ const (
 	// LedgerServiceGetKeyStatusesProcedure is the fully-qualified name of the LedgerService's
 	// GetKeyStatuses RPC.
 	LedgerServiceGetKeyStatusesProcedure = "/nerova.v1.LedgerService/GetKeyStatuses"
+	// LedgerServiceGetPaymentStatusProcedure is the fully-qualified name of the LedgerService's
+	// GetPaymentStatus RPC.
+	LedgerServiceGetPaymentStatusProcedure = "/nerova.v1.LedgerService/GetPaymentStatus"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
 	// StreamBlocks RPC.
 	LedgerServiceStreamBlocksProcedure = "/nerova.v1.LedgerService/StreamBlocks"
@@ -103,6 +106,8 @@ type LedgerServiceClient interface {
 	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
 	// GetKeyStatuses returns the statuses of an account's idempotency keys with their proofs.
 	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
+	// GetPaymentStatus returns the status of a payment ID with its proofs. It needs no history. Releases before 6 lack it.
+	GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -199,6 +204,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getPaymentStatus: connect.NewClient[v1.GetPaymentStatusRequest, v1.GetPaymentStatusResponse](
+			httpClient,
+			baseURL+LedgerServiceGetPaymentStatusProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetPaymentStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamBlocksProcedure,
@@ -262,6 +274,7 @@ type ledgerServiceClient struct {
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
 	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
 	getKeyStatuses   *connect.Client[v1.GetKeyStatusesRequest, v1.GetKeyStatusesResponse]
+	getPaymentStatus *connect.Client[v1.GetPaymentStatusRequest, v1.GetPaymentStatusResponse]
 	streamBlocks     *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
@@ -357,6 +370,15 @@ func (c *ledgerServiceClient) GetKeyStatuses(ctx context.Context, req *v1.GetKey
 	return nil, err
 }
 
+// GetPaymentStatus calls nerova.v1.LedgerService.GetPaymentStatus.
+func (c *ledgerServiceClient) GetPaymentStatus(ctx context.Context, req *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error) {
+	response, err := c.getPaymentStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamBlocks calls nerova.v1.LedgerService.StreamBlocks.
 func (c *ledgerServiceClient) StreamBlocks(ctx context.Context, req *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error) {
 	return c.streamBlocks.CallServerStream(ctx, connect.NewRequest(req))
@@ -438,6 +460,8 @@ type LedgerServiceHandler interface {
 	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
 	// GetKeyStatuses returns the statuses of an account's idempotency keys with their proofs.
 	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
+	// GetPaymentStatus returns the status of a payment ID with its proofs. It needs no history. Releases before 6 lack it.
+	GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -530,6 +554,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetPaymentStatusHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetPaymentStatusProcedure,
+		svc.GetPaymentStatus,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetPaymentStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamBlocksHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -600,6 +631,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetStateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetKeyStatusesProcedure:
 			ledgerServiceGetKeyStatusesHandler.ServeHTTP(w, r)
+		case LedgerServiceGetPaymentStatusProcedure:
+			ledgerServiceGetPaymentStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatementProcedure:
@@ -661,6 +694,10 @@ func (UnimplementedLedgerServiceHandler) GetState(context.Context, *v1.GetStateR
 
 func (UnimplementedLedgerServiceHandler) GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetKeyStatuses is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetPaymentStatus is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error {

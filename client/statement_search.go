@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
-	"nerova.example/ledger/protocol/settlement"
 )
 
 // The search of a statement reads backward, in growing ranges of heights. A page has the
@@ -103,71 +101,6 @@ func (s *searchCache) getStatement(address protocol.Address) *searchedStatement 
 		s.statements[address] = &searchedStatement{semaphore: make(chan struct{}, 1)}
 	}
 	return s.statements[address]
-}
-
-// FindRelease4Payment returns a recent payment that release 4 made under the ID of p, with any
-// contents. Its absence proves nothing: the key hashes the contents, so only a statement
-// shows it, and nodes need not keep one. Unless p is a settlement, p.From must be set.
-// The end of ctx interrupts the search, so check ctx.Err() after a false isFound.
-func (c *Client) FindRelease4Payment(ctx context.Context, p Payment) (_ payment.Payment, isFound bool) {
-	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
-	// A limited token finds it in the statement of another payer.
-	accounts := payment.ListAuthorizingAccounts(p.Operation, p.From)
-	owner := payment.ListAuthorizingAccounts(payment.OrderLegs(p.Operation), p.From)[0]
-	for _, address := range accounts {
-		if mint, isMint := p.Operation.(protocol.Mint); isMint {
-			// A mint is not in its issuer's statement.
-			address = mint.To
-		}
-		for _, earlier := range c.listRecentPayments(ctx, address) {
-			if earlier.HasRelease4ID(p.ID) && p.mayCorrect(earlier, owner) {
-				return earlier, true
-			}
-		}
-	}
-	return payment.Payment{}, false
-}
-
-// mayCorrect reports whether p, whose ID belongs to owner, may be a correction of earlier.
-// Otherwise a counterparty has used the same ID for an unrelated payment.
-func (p Payment) mayCorrect(earlier payment.Payment, owner protocol.Address) bool {
-	current, isSettlement := p.Operation.(settlement.Settlement)
-	return hasIDOwner(earlier, owner) || isSettlement && earlier.Kind == "settlement" && slices.ContainsFunc(earlier.Legs, func(old payment.Leg) bool {
-		return old.Debits(owner) || slices.ContainsFunc(current.Legs, func(leg settlement.Leg) bool { return old.Debits(leg.From) && old.Credits(leg.To) })
-	})
-}
-
-// hasIDOwner reports whether the ID of earlier belongs to account under release 4, or under
-// release 5, which gives that of a settlement to its lowest debited address.
-func hasIDOwner(earlier payment.Payment, account protocol.Address) bool {
-	return earlier.Account == account || earlier.Kind == "settlement" &&
-		slices.MinFunc(earlier.Legs, func(a, b payment.Leg) int { return bytes.Compare(a.From[:], b.From[:]) }).Debits(account)
-}
-
-// FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under
-// ids, with any contents. A missing ID proves nothing: the search needs a statement index, and covers about
-// 800 recent entries. For over 1,000 ids it covers fewer, because each pair takes up to three hashes.
-// The end of ctx interrupts the search, so check ctx.Err() afterward.
-func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Address, ids []string) map[string]payment.Payment {
-	const maxPairCount = 1000 * (maxSearchEntryCount + searchPageSize)
-	if len(ids) == 0 {
-		return nil
-	}
-	found, pairCount := map[string]payment.Payment{}, 0
-	for _, earlier := range c.listRecentPayments(ctx, account) {
-		if !hasIDOwner(earlier, account) {
-			continue
-		}
-		for _, id := range ids {
-			if earlier.HasRelease4ID(id) {
-				found[id] = earlier
-			}
-		}
-		if pairCount += len(ids); pairCount >= maxPairCount {
-			break
-		}
-	}
-	return found
 }
 
 // listRecentPayments returns nil if ctx ends. The read continues until the client closes, so that a later call uses its result.

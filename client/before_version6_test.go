@@ -65,7 +65,7 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 	}
 	require.Equal(t, []protocol.IdempotencyKey{id.Key()}, canceledKeys)
 
-	_, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
+	_, paid, err := swap.toLegacy().AttachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
 	require.NoError(t, err)
 	ledger.searches.getStatement(owner).addPayments([]payment.Payment{paid})
 	cancel, err := ledger.PrepareCancel(t.Context(), swap)
@@ -103,7 +103,7 @@ func TestRefusedCancelReportsTheProvenConsumerOfAnotherPayersKey(t *testing.T) {
 	}
 	owner, other := ownerKey.PublicKey().Address(), otherKey.PublicKey().Address()
 	swap := Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{{From: other, To: owner, Amount: amount}, {From: owner, To: other, Amount: amount}}}}
-	operation, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
+	operation, paid, err := swap.toLegacy().AttachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
 	require.NoError(t, err)
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
 	transaction, err := ledger.SignFor(other, operation, otherKey, ownerKey)
@@ -257,6 +257,7 @@ func TestCancelRetriesADeniedKeyAtADistantNode(t *testing.T) {
 		}
 		return nil
 	}}
-	keys, err := ledger.fetchPaymentKeys(t.Context(), newSwapPayment(other, protocol.Address{1}), true)
-	require.NoError(t, errors.Join(err, keys.release4ReadError))
+	// As in a cancel, the error of the other payer's key is returned. The ID is open, so nothing is submitted.
+	_, err := ledger.newLegacyLedger().CloseRelease4Key(t.Context(), newSwapPayment(other, protocol.Address{1}).toLegacy(), nil, true)
+	require.NoError(t, err)
 }

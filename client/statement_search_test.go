@@ -99,7 +99,7 @@ func TestCorrectionWithoutTheFirstPayerOfRelease4IsNotPaid(t *testing.T) {
 		}}}
 	}
 	original := newSwap(protocol.Address{2})
-	_, paid, err := original.attachKey(original.Operation, payment.DeriveRelease4Key(original.ID, original.Operation, ""))
+	_, paid, err := original.toLegacy().AttachKey(original.Operation, payment.DeriveRelease4Key(original.ID, original.Operation, ""))
 	require.NoError(t, err)
 	ledger.searches.getStatement(owner).addPayments([]payment.Payment{paid})
 	_, _, err = ledger.PreparePayment(t.Context(), newSwap(protocol.Address{3}))
@@ -113,7 +113,7 @@ func TestCorrectionWithoutTheFirstPayerOfRelease4IsNotPaid(t *testing.T) {
 
 	// Under both releases, the ID of this settlement belongs to the counterparty.
 	unrelated := newSwap(protocol.Address{0, 1})
-	_, paid, err = unrelated.attachKey(unrelated.Operation, payment.DeriveRelease4Key(unrelated.ID, unrelated.Operation, ""))
+	_, paid, err = unrelated.toLegacy().AttachKey(unrelated.Operation, payment.DeriveRelease4Key(unrelated.ID, unrelated.Operation, ""))
 	require.NoError(t, err)
 	ledger.searches.getStatement(owner).payments = []payment.Payment{paid}
 	_, _, err = ledger.PreparePayment(t.Context(), transfer)
@@ -282,7 +282,7 @@ func TestBurstEvictsNoPaymentOfRelease4(t *testing.T) {
 	t.Parallel()
 	ledger := newCluster(t, 1).newClient(Config{HedgeDelay: inactiveHedgeDelay})
 	rent := Payment{ID: "rent", From: protocol.Address{1}, Operation: protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}}
-	_, paid, err := rent.attachKey(rent.Operation, payment.DeriveRelease4Key(rent.ID, rent.Operation, ""))
+	_, paid, err := rent.toLegacy().AttachKey(rent.Operation, payment.DeriveRelease4Key(rent.ID, rent.Operation, ""))
 	require.NoError(t, err)
 	statement := ledger.searches.getStatement(rent.From)
 	statement.addPayments([]payment.Payment{paid})

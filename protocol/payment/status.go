@@ -1,0 +1,71 @@
+package payment
+
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
+)
+
+// Status is what the ledger shows about a payment with an ID or an idempotency key.
+type Status string
+
+// The statuses of a payment. Package client describes each.
+const (
+	StatusOpen     Status = "open"
+	StatusPaid     Status = "paid"
+	StatusConflict Status = "conflict"
+	StatusConsumed Status = "consumed"
+	StatusCanceled Status = "canceled"
+	StatusUnknown  Status = "unknown"
+)
+
+// AccountKey is an idempotency key with its account.
+type AccountKey struct {
+	Account protocol.Address
+	Key     protocol.IdempotencyKey
+}
+
+// ListClosingKeys returns the keys that decide the status of p, which has a format of version 6 or only
+// Account, ID and Key. The key of Account is last, and must be read last: release 5 cancels the key of
+// release 4 after it has paid, so a payment between reads in the other order would look canceled.
+func (p Payment) ListClosingKeys() (keys []AccountKey) {
+	accounts := p.ListAuthorizingAccounts()
+	if p.ID != "" && len(p.Legs) > 0 {
+		keys = append(keys, AccountKey{accounts[0], DeriveRelease4Key(p.ID, p.BuildOperation(), p.Reference)})
+	}
+	for _, account := range accounts {
+		if account != p.Account {
+			keys = append(keys, AccountKey{account, p.Key})
+		}
+	}
+	return append(keys, AccountKey{p.Account, p.Key})
+}
+
+// DecideStatus returns the status of p from the record of its key and the statuses of ListClosingKeys. If a payment has
+// succeeded, it also returns the key that it consumed. If p has no legs, StatusPaid says nothing about the contents.
+// StatusOpen holds only if the creation time is not below the watermark.
+func (p Payment) DecideStatus(stored record.Record, getStatus func(AccountKey) keyed.Status) (_ Status, consumed AccountKey) {
+	if p.ID != "" && stored.Status == record.StatusPaid {
+		if len(p.Legs) > 0 && stored.Digest != p.ComputeDigest() {
+			return StatusConflict, AccountKey{p.Account, p.Key}
+		}
+		return StatusPaid, AccountKey{p.Account, p.Key}
+	}
+	status := StatusOpen
+	for _, key := range p.ListClosingKeys() {
+		keyStatus, isOthersID := getStatus(key), p.ID != "" && key.Key == p.Key && key.Account != p.Account
+		if keyStatus == keyed.StatusConsumed {
+			return StatusConsumed, key
+		} else if keyStatus == keyed.StatusCanceled && !isOthersID {
+			status = StatusCanceled
+		}
+	}
+	return status, consumed
+}
+
+// UsesKeyOf reports whether a success of p consumes p.Key under account.
+func (p Payment) UsesKeyOf(account protocol.Address) bool {
+	return p.Account == account || p.HasRecordFormat && p.ID == "" && slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(account) })
+}
