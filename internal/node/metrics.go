@@ -84,6 +84,8 @@ func (n *Node) registerStatistics() {
 		m.registerGauge("nerova_event_queue_length", "Events that wait for the event loop.", prometheus.Labels{"queue": name},
 			func() int64 { return int64(len(queue)) })
 	}
+	m.registerGauge("nerova_uplink_rate_bytes_per_second", "Rate at which the node paces bulk data to its peers, or 0 while its link is not the limit.", nil,
+		func() int64 { return int64(n.network.GetUplinkRate()) })
 	for lane := range transport.LaneCount {
 		m.registerLane(n.network.transport, transport.Lane(lane))
 	}
@@ -93,12 +95,13 @@ func (m *metrics) registerLane(source *transport.Transport, lane transport.Lane)
 	read := func() transport.LaneStatistics { return source.GetStatistics()[lane] }
 	registerTraffic := func(event string, readMessages, readBytes func() uint64) {
 		labels := prometheus.Labels{"lane": lane.String(), "event": event}
-		m.registerCounter("nerova_transport_messages_total", "Peer messages sent, received or dropped.", labels, readMessages)
+		m.registerCounter("nerova_transport_messages_total", "Peer messages sent, received, dropped or canceled.", labels, readMessages)
 		m.registerCounter("nerova_transport_bytes_total", "Payload bytes of those messages.", labels, readBytes)
 	}
 	registerTraffic("sent", func() uint64 { return read().SentMessages }, func() uint64 { return read().SentBytes })
 	registerTraffic("received", func() uint64 { return read().ReceivedMessages }, func() uint64 { return read().ReceivedBytes })
 	registerTraffic("dropped", func() uint64 { return read().DroppedMessages }, func() uint64 { return read().DroppedBytes })
+	registerTraffic("canceled", func() uint64 { return read().CanceledMessages }, func() uint64 { return read().CanceledBytes })
 }
 
 // GetMetrics returns the node's Prometheus metrics.

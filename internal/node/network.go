@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/discovery"
+	"nerova.example/ledger/internal/network/sendqueue"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -99,14 +100,29 @@ func (n *network) watchConfiguredNodes() {
 func (n *network) SetPeers(peers []transport.Peer) { n.transport.SetPeers(peers) }
 
 func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
-	kind, payload, sendPayload := message.Kind(), codec.Encode(message), n.transport.Send
+	kind := message.Kind()
 	// Other validators cause packets, which must not displace this node's own votes and shards.
-	if _, isPacket := message.(wire.TunnelPacket); isPacket {
-		sendPayload = n.transport.SendWithLowPriority
+	_, isPacket := message.(wire.TunnelPacket)
+	queued := transport.Message{Lane: kind.Lane(), Kind: uint8(kind), Payload: codec.Encode(message), Priority: wire.GetPriority(message), IsExpendable: isPacket}
+	if subject, found := wire.FindSubject(message); found {
+		queued.Label = subject
 	}
 	for _, recipient := range wire.SelectRecipients(kind, recipients, n) {
-		sendPayload(recipient, kind.Lane(), uint8(kind), payload)
+		n.transport.SendMessage(recipient, queued)
 	}
+}
+
+func (n *network) CancelSends(isObsolete func(recipient protocol.PublicKey, subject wire.Subject) bool) {
+	if n.transport != nil {
+		n.transport.CancelMessages(func(to protocol.PublicKey, label any) bool { return isObsolete(to, label.(wire.Subject)) })
+	}
+}
+
+func (n *network) GetUplinkRate() int {
+	if n.transport == nil {
+		return sendqueue.Unlimited
+	}
+	return n.transport.GetUplinkRate()
 }
 
 func (n *network) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {

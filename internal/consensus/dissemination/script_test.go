@@ -235,6 +235,15 @@ func TestAssemblerScripts(t *testing.T) {
 					n.RecordEffects(assembler.AnnounceArrival(uint64(a.GetInt("network-height"))))
 				}
 			},
+			// cancel lists the recipients for which a queued message is obsolete.
+			"cancel": func(a consensustest.Arguments) {
+				kind := map[string]wire.Kind{"shard": wire.KindShard, "forward": wire.KindForward, "body": wire.KindBody}[a.GetString("kind")]
+				subject := wire.Subject{Kind: kind, Height: uint64(a.GetInt("height")), Round: uint32(a.GetInt("round")), ProposerIndex: n.GetIndex(cmp.Or(a.GetString("proposer"), "v1"))}
+				n.Printf("obsolete for %v", slices.DeleteFunc([]string{"v1", "v2", "v3"}, func(name string) bool {
+					return !assembler.isObsolete(n.GetKey(name).PublicKey(), subject)
+				}))
+			},
+			"advance-cancel": func(consensustest.Arguments) { n.Printf("%d cancellations", len(assembler.CancelObsolete())) },
 			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(assembler.AdvancePrefix(n.Now, 0, n.Chain.Head())) },
 			"pull-body":      func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
 			"body": func(a consensustest.Arguments) {

@@ -31,6 +31,10 @@ type Environment interface {
 	IsBusy() bool
 	// Send never blocks and may lose the message.
 	Send(message wire.Message, recipients ...protocol.PublicKey)
+	// CancelSends removes the unsent messages for which isObsolete returns true, before it returns.
+	CancelSends(isObsolete func(recipient protocol.PublicKey, subject wire.Subject) bool)
+	// GetUplinkRate returns the bytes per second at which bulk messages leave, or sendqueue.Unlimited.
+	GetUplinkRate() int
 	// GetPeerInfo returns the measurements of a connected peer.
 	GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool)
 }

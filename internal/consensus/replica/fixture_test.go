@@ -150,6 +150,9 @@ func (f *fixture) releaseRequests() {
 	f.heldRequest(nil)
 	f.runFor(time.Millisecond)
 }
+func (*fixture) CancelSends(func(protocol.PublicKey, wire.Subject) bool) {}
+
+func (*fixture) GetUplinkRate() int { return 0 }
 
 func (f *fixture) GetPeerInfo(protocol.PublicKey) (transport.PeerInfo, bool) {
 	return transport.PeerInfo{}, true

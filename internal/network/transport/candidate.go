@@ -67,7 +67,7 @@ func (t *Transport) runCandidate(c *candidate) {
 	select {
 	case <-c.ctx.Done():
 	case <-c.complete:
-		if err := t.negotiateSession(c.peer, newSession(c, &t.counters, &t.queueBudget)); err != nil {
+		if err := t.negotiateSession(c.peer, newSession(c, &t.uplink, &t.counters, &t.queueBudget)); err != nil {
 			c.cancel(err)
 		}
 	}

@@ -23,30 +23,38 @@ type connection struct {
 	prefaceReceivedAt timestamp
 	// isMultiplexed means that the connection carries every lane.
 	isMultiplexed bool
-	writeMutex    sync.Mutex
 	writtenLane   Lane
 }
 
-// writeBatch may be called concurrently for different lanes.
-func (c *connection) writeBatch(lane Lane, batch []frame) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if c.isMultiplexed && lane != c.writtenLane {
-		c.writtenLane, batch = lane, append([]frame{newControlFrame(frameLane, lane)}, batch...)
-	}
-	return c.writeFrames(batch...)
+// writeChunks packs chunks into full TLS records, and the records into few
+// system calls. Calls must not overlap.
+func (c *connection) writeChunks(chunks []frameChunk) error {
+	return c.writeRecords(func(record *bufio.Writer) {
+		for _, chunk := range chunks {
+			if lane := chunk.Value.lane; c.isMultiplexed && lane != c.writtenLane {
+				newControlFrame(frameLane, lane).writeTo(record)
+				c.writtenLane = lane
+			}
+			chunk.Value.writePartTo(record, chunk.Start, chunk.End)
+		}
+	})
 }
 
-// writeFrames packs frames into full TLS records, and the records into few
-// system calls. Calls must not overlap.
+// writeFrames is writeChunks for a connection that has no writer yet.
 func (c *connection) writeFrames(frames ...frame) error {
+	return c.writeRecords(func(record *bufio.Writer) {
+		for _, f := range frames {
+			f.writeTo(record)
+		}
+	})
+}
+
+func (c *connection) writeRecords(fill func(record *bufio.Writer)) error {
 	record := recordBuffers.Get().(*bufio.Writer)
 	defer recordBuffers.Put(record)
 	record.Reset(c.tls)
 	c.socket.beginBatch()
-	for _, f := range frames {
-		f.writeTo(record)
-	}
+	fill(record)
 	return cmp.Or(record.Flush(), c.socket.flushBatch())
 }
 

@@ -38,11 +38,17 @@ type frame struct {
 	payload   []byte
 }
 
-// writeTo leaves error reporting to writer.Flush: bufio errors are sticky.
-func (f frame) writeTo(writer *bufio.Writer) {
-	header := append(writer.AvailableBuffer(), byte(f.frameType), f.kind)
-	_, _ = writer.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.payload))))
-	_, _ = writer.Write(f.payload)
+func (f frame) getSize() int { return frameHeaderBytes + len(f.payload) }
+
+func (f frame) writeTo(writer *bufio.Writer) { f.writePartTo(writer, 0, f.getSize()) }
+
+// writePartTo writes the bytes of the frame from start to end. It leaves error reporting to writer.Flush: bufio errors are sticky.
+func (f frame) writePartTo(writer *bufio.Writer, start, end int) {
+	if start < frameHeaderBytes {
+		header := binary.BigEndian.AppendUint32(append(writer.AvailableBuffer(), byte(f.frameType), f.kind), uint32(len(f.payload)))
+		_, _ = writer.Write(header[start:min(end, frameHeaderBytes)])
+	}
+	_, _ = writer.Write(f.payload[max(start-frameHeaderBytes, 0):max(end-frameHeaderBytes, 0)])
 }
 
 // readFrame returns io.EOF only at a frame boundary.

@@ -61,8 +61,7 @@ func FuzzReadFrame(f *testing.F) {
 		newControlFrame(framePing, timestamp(1)), newControlFrame(framePong, newPong(1, 1))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		const maxMessageBytes = 1000
-		var s session
-		s.queues[LaneConsensus].close()
+		s := session{writers: []*writer{{uplink: &uplink{}, isClosed: true}}}
 		var frames []frame
 		for reader := iotest.HalfReader(bytes.NewReader(data)); ; {
 			decoded, err := readFrame(reader, maxMessageBytes)

@@ -16,13 +16,13 @@ func TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock(t *testing.T) {
 	block, queuedCount := make([]byte, 4<<20), 0
 	for range sessionCount - 1 {
 		slowReader := newBlockedSession(t, &budget)
-		for slowReader.queues[LaneSync].pushMessage(0, block) {
+		for slowReader.queues[LaneSync].pushMessage(Message{Payload: block}) {
 			queuedCount++
 		}
 	}
 	require.GreaterOrEqual(t, queuedCount, sessionCount-1)
 
-	isQueued := newBlockedSession(t, &budget).queues[LaneSync].pushMessage(0, block)
+	isQueued := newBlockedSession(t, &budget).queues[LaneSync].pushMessage(Message{Payload: block})
 	knownissue.ExpectFailure(t, "a peer with an empty queue gets no block", func(t require.TestingT) {
 		require.True(t, isQueued, "a peer with an empty queue gets no block")
 	})

@@ -171,7 +171,7 @@ func (s *session) probePeer(ctx context.Context, timeoutTicks int64) (isResponsi
 
 func (s *session) sendPing() timestamp {
 	sentAt := getTimestamp()
-	s.queues[LaneConsensus].pushControl(newControlFrame(framePing, sentAt))
+	s.writers[LaneConsensus].pushControl(newControlFrame(framePing, sentAt))
 	return sentAt
 }
 
@@ -182,7 +182,7 @@ func (s *session) handleControlFrame(f frame) error {
 		if err != nil {
 			return fmt.Errorf("decode ping: %w", err)
 		}
-		s.queues[LaneConsensus].pushControl(newControlFrame(framePong, newPong(echo, getTimestamp())))
+		s.writers[LaneConsensus].pushControl(newControlFrame(framePong, newPong(echo, getTimestamp())))
 	case framePong:
 		answer, err := codec.Decode(f.payload, readPong)
 		if err != nil {

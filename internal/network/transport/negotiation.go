@@ -129,7 +129,7 @@ func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, erro
 func (s *session) sendVerdict(local decision) {
 	c := s.connections[LaneConsensus]
 	answer := newPong(c.remotePreface.sentAt, c.prefaceReceivedAt)
-	s.queues[LaneConsensus].pushControl(newControlFrame(frameVerdict, verdict{decision: local, pong: answer}))
+	s.writers[LaneConsensus].pushControl(newControlFrame(frameVerdict, verdict{decision: local, pong: answer}))
 }
 
 // refuse sends a negative verdict and returns the reason. It waits for the peer

@@ -1,64 +1,78 @@
 package transport
 
-import (
-	"slices"
-	"sync"
-)
+import "nerova.example/ledger/internal/network/sendqueue"
 
 // frameOverheadBytes is charged for each queued message, to bound their number too.
 const frameOverheadBytes = 64
 
-// sendQueue is the byte-bounded output queue of one lane. Its goroutine exists
-// only while there is output, and writes everything queued as one batch.
-type sendQueue struct {
-	maxBytes int
-	budget   *queueBudget
-	// isExempt means that the queue counts toward budget, but is not limited by it.
-	isExempt   bool
-	counters   *laneCounters
-	writeBatch func([]frame) error
+// Message is an argument of SendMessage. The caller must not modify Payload afterwards.
+type Message struct {
+	Lane     Lane
+	Kind     uint8
+	Payload  []byte
+	Priority sendqueue.Priority
+	// IsExpendable also drops the message if the lane's queue is half full.
+	IsExpendable bool
+	// Label, unless it is nil, identifies the message to CancelMessages.
+	Label any
+}
 
-	mutex    sync.Mutex
-	controls []frame // at most one of each type
-	messages []frame
-	// byteCount includes the batch that is being written.
+// queuedFrame is a frame in the scheduler. A control frame holds only its type until it is written.
+type queuedFrame struct {
+	frame
+	lane  Lane
+	label any
+}
+
+// sendQueue bounds the bytes that one lane of a session has in the scheduler or in a write. uplink.mutex guards it.
+type sendQueue struct {
+	lane     Lane
+	budget   *queueBudget
+	counters *laneCounters
+	writer   *writer
+
 	byteCount int
-	// writeTicks is the time for which the batch that is being written has made no progress.
+	// writeTicks is the time for which the current write has made no progress.
 	writeTicks int64
 	// getAcknowledgedBytes counts what the peer has received. acknowledgedBytes is its result at the last progress.
 	getAcknowledgedBytes func() uint64
 	acknowledgedBytes    uint64
-	isWriting            bool
-	isClosed             bool
-	writer               sync.WaitGroup
 }
 
 // pushMessage returns false if the queue is full or closed, or the budget is exhausted.
-func (q *sendQueue) pushMessage(kind uint8, payload []byte) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	byteCount := q.byteCount + frameOverheadBytes + len(payload)
-	if q.isClosed || byteCount > q.maxBytes || !q.isExempt && !q.budget.allowsQueueSize(byteCount) {
+func (q *sendQueue) pushMessage(message Message) bool {
+	u, maxBytes := q.writer.uplink, laneProperties[q.lane].maxQueueBytes
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	byteCount := q.byteCount + frameOverheadBytes + len(message.Payload)
+	if q.writer.isClosed || byteCount > maxBytes || message.IsExpendable && q.byteCount >= maxBytes/2 {
+		return false
+	}
+	// The consensus lane counts toward the budget, but is not limited by it.
+	if q.lane != LaneConsensus && !q.budget.allowsQueueSize(byteCount) {
 		return false
 	}
 	q.budget.byteCount.Add(int64(byteCount - q.byteCount))
 	q.byteCount = byteCount
-	q.messages = append(q.messages, frame{frameType: frameMessage, kind: kind, payload: payload})
-	q.startWriter()
+	queued := queuedFrame{frame: frame{frameType: frameMessage, kind: message.Kind, payload: message.Payload}, lane: q.lane, label: message.Label}
+	u.pushFrame(q.writer, queued, message.Priority)
 	return true
 }
 
-func (q *sendQueue) isHalfFull() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.byteCount >= q.maxBytes/2
+// releaseMessage frees the capacity of a message that has left the queue, and adds it to counter.
+func (q *sendQueue) releaseMessage(payload []byte, counter *trafficCounter) {
+	counter.addMessage(payload)
+	q.byteCount -= frameOverheadBytes + len(payload)
+	q.budget.byteCount.Add(-int64(frameOverheadBytes + len(payload)))
 }
 
 // advanceWriteTicks returns the size of the queue if its write has exceeded maxBlockedTicks, or else 0.
 func (q *sendQueue) advanceWriteTicks() (blockedBytes int64) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isWriting {
+	q.writer.uplink.mutex.Lock()
+	defer q.writer.uplink.mutex.Unlock()
+	if q.byteCount == 0 {
+		q.writeTicks = 0
+	} else if q.writer.isRunning {
 		q.writeTicks++
 	}
 	if q.writeTicks <= maxBlockedTicks {
@@ -69,62 +83,4 @@ func (q *sendQueue) advanceWriteTicks() (blockedBytes int64) {
 		return 0
 	}
 	return int64(q.byteCount)
-}
-
-// pushControl queues f ahead of all messages. It replaces a queued frame of the
-// same type, so a peer that pings without reading cannot grow the queue.
-func (q *sendQueue) pushControl(f frame) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isClosed {
-		return
-	}
-	q.controls = slices.DeleteFunc(q.controls, func(queued frame) bool { return queued.frameType == f.frameType })
-	q.controls = append(q.controls, f)
-	q.startWriter()
-}
-
-// close refuses further frames and waits until the queued ones are sent or dropped.
-func (q *sendQueue) close() {
-	q.mutex.Lock()
-	q.isClosed = true
-	q.mutex.Unlock()
-	q.writer.Wait()
-}
-
-func (q *sendQueue) startWriter() {
-	if !q.isWriting {
-		q.isWriting = true
-		q.writer.Go(q.writeUntilEmpty)
-	}
-}
-
-func (q *sendQueue) writeUntilEmpty() {
-	for batch := q.takeBatch(0); len(batch) > 0; {
-		counter := &q.counters.sent
-		if q.writeBatch(batch) != nil {
-			counter = &q.counters.dropped
-		}
-		releasedBytes := 0
-		for _, f := range batch {
-			if f.frameType == frameMessage {
-				counter.addMessage(f.payload)
-				releasedBytes += frameOverheadBytes + len(f.payload)
-			}
-		}
-		batch = q.takeBatch(releasedBytes)
-	}
-}
-
-// takeBatch releases the capacity of the previous batch and empties the queue.
-func (q *sendQueue) takeBatch(releasedBytes int) []frame {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.byteCount -= releasedBytes
-	q.budget.byteCount.Add(-int64(releasedBytes))
-	q.writeTicks = 0
-	batch := slices.Insert(q.messages, 0, q.controls...)
-	q.controls, q.messages = nil, nil
-	q.isWriting = len(batch) > 0
-	return batch
 }

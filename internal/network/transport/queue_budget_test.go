@@ -11,11 +11,11 @@ const testHeapSize = 512 << 20
 
 // newBlockedSession returns a session whose writes never end.
 func newBlockedSession(t *testing.T, budget *queueBudget) *session {
-	c := &candidate{peer: &peerState{}}
+	c := &candidate{peer: &peerState{}, connections: [LaneCount]*connection{{}, {}, {}}}
 	c.ctx, c.cancel = context.WithCancelCause(t.Context())
-	s := newSession(c, &[LaneCount]laneCounters{}, budget)
+	s := newSession(c, &uplink{}, &[LaneCount]laneCounters{}, budget)
 	for lane := range s.queues {
-		s.queues[lane].isWriting, s.queues[lane].getAcknowledgedBytes = true, func() uint64 { return 0 }
+		s.writers[lane].isRunning, s.queues[lane].getAcknowledgedBytes = true, func() uint64 { return 0 }
 	}
 	return s
 }
@@ -29,7 +29,7 @@ func TestSendQueuesOfStalledPeersFitTheMemoryBudget(t *testing.T) {
 	for range 49 {
 		s := newBlockedSession(t, &budget)
 		for _, lane := range []Lane{LaneBulk, LaneSync} {
-			for s.queues[lane].pushMessage(0, payload) {
+			for s.queues[lane].pushMessage(Message{Payload: payload}) {
 				queuedSize += len(payload)
 			}
 		}
@@ -38,8 +38,8 @@ func TestSendQueuesOfStalledPeersFitTheMemoryBudget(t *testing.T) {
 	require.Less(t, queuedSize, testHeapSize/3)
 
 	responsive := newBlockedSession(t, &budget)
-	require.True(t, responsive.queues[LaneConsensus].pushMessage(0, payload[:LaneConsensus.MaxPayloadBytes()]))
-	require.True(t, responsive.queues[LaneBulk].pushMessage(0, payload[:64<<10]))
+	require.True(t, responsive.queues[LaneConsensus].pushMessage(Message{Payload: payload[:LaneConsensus.MaxPayloadBytes()]}))
+	require.True(t, responsive.queues[LaneBulk].pushMessage(Message{Payload: payload[:64<<10]}))
 
 	countClosedSessions := func() (count int) {
 		budget.closeBlockedSessions(stalled)
@@ -74,7 +74,7 @@ func TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted(t *testing.T) {
 	s := newBlockedSession(t, &budget)
 	var acknowledgedBytes uint64
 	s.queues[LaneSync].getAcknowledgedBytes = func() uint64 { return acknowledgedBytes }
-	require.True(t, s.queues[LaneSync].pushMessage(0, make([]byte, 8<<20)))
+	require.True(t, s.queues[LaneSync].pushMessage(Message{Payload: make([]byte, 8<<20)}))
 	for range 10 * maxBlockedTicks {
 		acknowledgedBytes += bytesPerSecond / uint64(ticksPerSecond)
 		budget.closeBlockedSessions([]*session{s})

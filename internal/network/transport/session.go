@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"nerova.example/ledger/internal/network/sendqueue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -26,29 +27,26 @@ type session struct {
 	peerKey     protocol.PublicKey
 	connections [LaneCount]*connection
 	queues      [LaneCount]sendQueue
-	counters    *[LaneCount]laneCounters
-	path        pathEstimator
-	liveness    liveness
-	// verdictWritten is closed after the first batch of the consensus lane, which must not be overtaken on a multiplexed connection.
-	verdictWritten chan struct{}
-	verdictOnce    sync.Once
+	// writers has one element for each of listConnections.
+	writers  []*writer
+	counters *[LaneCount]laneCounters
+	path     pathEstimator
+	// Only Transport.runSampler uses evidence.
+	evidence sendqueue.Path
+	liveness liveness
 	// done is closed once the handler has been told of the session's end.
 	done chan struct{}
 }
 
-func newSession(c *candidate, counters *[LaneCount]laneCounters, budget *queueBudget) *session {
-	s := &session{
-		ctx: c.ctx, cancel: c.cancel, peerKey: c.peer.key,
-		connections: c.connections, counters: counters, verdictWritten: make(chan struct{}), done: make(chan struct{}),
+func newSession(c *candidate, u *uplink, counters *[LaneCount]laneCounters, budget *queueBudget) *session {
+	s := &session{ctx: c.ctx, cancel: c.cancel, peerKey: c.peer.key, connections: c.connections, counters: counters, done: make(chan struct{})}
+	for lane := range Lane(len(s.listConnections())) {
+		s.writers = append(s.writers, newWriter(u, &s.queues, func(chunks []frameChunk) error { return s.writeChunks(lane, chunks) }))
 	}
 	for lane := range Lane(LaneCount) {
 		s.queues[lane] = sendQueue{
-			maxBytes:             laneProperties[lane].maxQueueBytes,
-			budget:               budget,
-			isExempt:             lane == LaneConsensus,
-			counters:             &counters[lane],
+			lane: lane, budget: budget, counters: &counters[lane], writer: s.writers[int(lane)%len(s.writers)],
 			getAcknowledgedBytes: func() uint64 { return s.connections[lane].socket.getAcknowledgedBytes() },
-			writeBatch:           func(batch []frame) error { return s.writeBatch(lane, batch) },
 		}
 	}
 	return s
@@ -66,13 +64,8 @@ func (s *session) listConnections() []*connection {
 	return s.connections[:]
 }
 
-func (s *session) writeBatch(lane Lane, batch []frame) error {
-	if lane == LaneConsensus {
-		defer s.verdictOnce.Do(func() { close(s.verdictWritten) })
-	} else {
-		<-s.verdictWritten
-	}
-	err := s.connections[lane].writeBatch(lane, batch)
+func (s *session) writeChunks(lane Lane, chunks []frameChunk) error {
+	err := s.connections[lane].writeChunks(chunks)
 	if err != nil {
 		s.cancel(fmt.Errorf("%s lane: %w", lane, err))
 	}
@@ -94,8 +87,9 @@ func (s *session) deliverMessages(handler Handler, flushTimeout time.Duration) {
 	}
 	readers.Wait()
 	s.cancel(errClosedByPeer)
-	for lane := range s.queues {
-		s.queues[lane].close()
+	for _, w := range s.writers {
+		w.abort()
+		w.close()
 	}
 }
 
@@ -132,13 +126,9 @@ func (s *session) closeGracefully(flushTimeout time.Duration) {
 	timer := time.AfterFunc(flushTimeout, func() { s.cancel(errTransportClosed) })
 	defer timer.Stop()
 	var lanes sync.WaitGroup
-	for _, c := range s.listConnections() {
+	for lane, c := range s.listConnections() {
 		lanes.Go(func() {
-			for lane := range s.queues {
-				if s.connections[lane] == c {
-					s.queues[lane].close()
-				}
-			}
+			s.writers[lane].close()
 			if err := c.tls.CloseWrite(); err != nil {
 				s.cancel(err)
 			}

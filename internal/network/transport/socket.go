@@ -47,6 +47,9 @@ type socket struct {
 	handshakeBytes  int
 	isAuthenticated bool
 
+	// progress is the last result of getProgress. Only Transport.runSampler uses it.
+	progress tcpProgress
+
 	// TLS also writes alerts and key updates from the reading goroutine.
 	writeMutex  sync.Mutex
 	writeBuffer *bufio.Writer // non-nil between beginBatch and flushBatch
@@ -65,7 +68,7 @@ func newSocket(conn net.Conn, timeScale int) (*socket, error) {
 	// Without lingering, a closed socket neither retransmits stale data nor
 	// occupies a port. A graceful shutdown waits for the peer to close instead.
 	err = errors.Join(tcp.SetLinger(0), tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}))
-	return &socket{TCPConn: tcp, raw: raw, createdAt: getTimestamp()}, err
+	return &socket{TCPConn: tcp, raw: raw, createdAt: getTimestamp(), progress: tcpProgress{isIdle: true}}, err
 }
 
 func (s *socket) Read(destination []byte) (int, error) {

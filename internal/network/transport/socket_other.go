@@ -15,4 +15,10 @@ func (*socket) getStatus() tcpStatus { return tcpStatus{} }
 
 func (*socket) getAcknowledgedBytes() uint64 { return 0 }
 
+func (*socket) getProgress() tcpProgress { return tcpProgress{isIdle: true} }
+
+func (*socket) setUnsentLimit(int) {}
+
+func (*socket) restartCongestionControl() {}
+
 func warnIfCongestionControlIsUnavailable(*slog.Logger, string) {}

@@ -43,15 +43,13 @@ func TestMeasurementsBecomeRare(t *testing.T) {
 
 func TestLocalClockStepCausesOneMeasurement(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
-		var s session
-		s.connections[LaneConsensus] = &connection{}
-		queue := &s.queues[LaneConsensus]
-		queue.isWriting = true // No writer starts, so pings stay queued.
+		s := newBlockedSession(t, &queueBudget{})
+		queue := s.writers[LaneConsensus]
 		s.liveness.nextMeasurementTick = maxMeasurementTicks
 		s.liveness.wallClockGain = measureWallClockGain() - step
 		s.checkLiveness()
 		require.Len(t, queue.controls, 1, "pings after a step of %s", step)
-		require.Equal(t, framePing, queue.controls[0].frameType)
+		require.Contains(t, queue.controls, framePing)
 		require.InDelta(t, measureWallClockGain().Seconds(), s.liveness.wallClockGain.Seconds(), 60, "the step of %s must not be reported again", step)
 	}
 }

@@ -1,8 +1,9 @@
 // Package transport connects nodes over mutual TLS 1.3, identified by their
 // Ed25519 keys, and carries opaque messages on three independent lanes.
 //
-// Delivery is at most once and in order per lane. Messages may be lost when a
-// session ends, and the handler is told of every such end.
+// Delivery is at most once and in order per lane and priority. Messages may be lost when a
+// session ends, and the handler is told of every such end. All connections share one
+// sendqueue.Scheduler (uplink.go), whose rate follows the kernel's measurements (sampler.go).
 //
 // A dial (dial.go) or an accepted connection (accept.go) creates a candidate,
 // which collects one connection per lane. Both sides then agree on whether it
@@ -91,6 +92,7 @@ type Transport struct {
 
 	computeHeapSize func() int64
 	queueBudget     queueBudget
+	uplink          uplink
 	flushTimeout    time.Duration
 
 	// mutex is never held during I/O or a call to the handler.
@@ -140,29 +142,26 @@ func New(config Config) (*Transport, error) {
 	t.queueBudget.setLimits(t.computeHeapSize(), 0)
 	warnIfCongestionControlIsUnavailable(t.logger, congestionControl)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.uplink.startedAt, t.uplink.samplingRequests = time.Now(), make(chan struct{}, 1)
 	t.goroutines.Go(t.runTicker)
+	t.goroutines.Go(t.runSampler)
 	return t, nil
 }
 
-// Send queues a message without blocking. It returns false, and drops the
-// message, if the peer is disconnected, the lane's queue or the budget of all queues is full, or payload
-// exceeds lane.MaxPayloadBytes(). The caller must not modify payload afterwards.
+// Send is SendMessage with the lane's default priority.
 func (t *Transport) Send(to protocol.PublicKey, lane Lane, kind uint8, payload []byte) bool {
-	s := t.findOpenSession(to)
-	if s != nil && len(payload) <= lane.MaxPayloadBytes() && s.queues[lane].pushMessage(kind, payload) {
-		return true
-	}
-	t.counters[lane].dropped.addMessage(payload)
-	return false
+	return t.SendMessage(to, Message{Lane: lane, Kind: kind, Payload: payload, Priority: lane.DefaultPriority()})
 }
 
-// SendWithLowPriority is Send, but also drops the message if the lane's queue is half full.
-func (t *Transport) SendWithLowPriority(to protocol.PublicKey, lane Lane, kind uint8, payload []byte) bool {
-	if s := t.findOpenSession(to); s != nil && s.queues[lane].isHalfFull() {
-		t.counters[lane].dropped.addMessage(payload)
-		return false
+// SendMessage queues a message without blocking. It returns false, and drops the message, if the peer is
+// disconnected, the lane's queue or the budget of all queues is full, or the payload exceeds Lane.MaxPayloadBytes.
+func (t *Transport) SendMessage(to protocol.PublicKey, message Message) bool {
+	s := t.findOpenSession(to)
+	if s != nil && len(message.Payload) <= message.Lane.MaxPayloadBytes() && s.queues[message.Lane].pushMessage(message) {
+		return true
 	}
-	return t.Send(to, lane, kind, payload)
+	t.counters[message.Lane].dropped.addMessage(message.Payload)
+	return false
 }
 
 // GetPeerInfo describes the session with a peer, or returns false if it is disconnected.

@@ -128,7 +128,7 @@ func TestLowPriorityMessagesLeaveCapacityForOthers(t *testing.T) {
 	defer receiver.handlerLocks[LaneBulk].Unlock()
 	payload := make([]byte, 1<<20)
 	for range 200 {
-		sender.SendWithLowPriority(receiver.publicKey, LaneBulk, 0, payload)
+		sender.SendMessage(receiver.publicKey, Message{Lane: LaneBulk, Payload: payload, Priority: LaneBulk.DefaultPriority(), IsExpendable: true})
 	}
 	require.Positive(t, sender.GetStatistics()[LaneBulk].DroppedMessages)
 	require.True(t, sender.Send(receiver.publicKey, LaneBulk, 0, make([]byte, LaneBulk.MaxPayloadBytes())))

@@ -3,6 +3,7 @@ package wire
 import (
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/sendqueue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -71,7 +72,11 @@ func (m Credit) EncodeTo(w *codec.Writer) {
 func readCredit(r *codec.Reader) Message { return Credit{Height: r.Uint64(), Count: r.Uint32()} }
 
 // Shard carries one erasure-coded part of a segment.
-type Shard struct{ *broadcast.Shard }
+type Shard struct {
+	*broadcast.Shard
+	// Priority is local to the sender, and not encoded. It defaults to sendqueue.PriorityOrigin.
+	Priority sendqueue.Priority
+}
 
 // Kind implements Message.
 func (m Shard) Kind() Kind {
@@ -81,9 +86,9 @@ func (m Shard) Kind() Kind {
 	return KindShard
 }
 
-func readShard(r *codec.Reader) Message { return Shard{broadcast.ReadShard(r)} }
+func readShard(r *codec.Reader) Message { return Shard{Shard: broadcast.ReadShard(r)} }
 
-func readPackedShard(r *codec.Reader) Message { return Shard{broadcast.ReadPackedShard(r)} }
+func readPackedShard(r *codec.Reader) Message { return Shard{Shard: broadcast.ReadPackedShard(r)} }
 
 // Reference names a block or a segment of a height.
 type Reference struct {
