@@ -44,6 +44,11 @@ const (
 // one, and a subtree of their own stays cached where pages among the balances would not.
 const accountFlagsKeyPrefix = "\xff\xff\xff\xfe"
 
+// IsAccountSettingsKey reports whether key lies at the end of the state, among the flags and the signers of all accounts.
+func IsAccountSettingsKey(key *Hash) bool {
+	return string(key[:len(accountFlagsKeyPrefix)]) >= accountFlagsKeyPrefix
+}
+
 // RecordKeySuffix ends the state key of every payment record, from protocol version 6. Any
 // other key ends with 16 bytes of a hash, so a scan recognizes records, and pruning deletes no balance.
 const RecordKeySuffix = "payment record\x00\x06"

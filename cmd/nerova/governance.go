@@ -94,6 +94,9 @@ func newGovernanceStateCommand() *cobra.Command {
 			for _, parameter := range governance.ListParameters(state.Parameters) {
 				fmt.Fprintf(w, "%s\t%s\n", parameter.Name, parameter.Value)
 			}
+			if state.PaymentRetentionMs != 0 {
+				fmt.Fprintf(w, "%s\t%d\n", governance.RetentionParameter, state.PaymentRetentionMs)
+			}
 			fmt.Fprintln(w, "\nASSET\tSCALE\tISSUER")
 			for _, asset := range state.Assets {
 				fmt.Fprintf(w, "%s\t%d\t%s\n", asset.Code, asset.Scale, asset.Issuer)

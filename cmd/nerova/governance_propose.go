@@ -86,13 +86,11 @@ func parseActions(state governance.State, arguments []actionArgument, assignment
 		}
 		actions = append(actions, action)
 	}
-	if len(assignments) > 0 {
-		action, err := state.NewParameterAction(assignments)
-		if err != nil {
-			return nil, fmt.Errorf("--set-parameter: %w", err)
-		}
-		actions = append(actions, action)
+	parameterActions, err := state.NewParameterActions(assignments)
+	if err != nil {
+		return nil, fmt.Errorf("--set-parameter: %w", err)
 	}
+	actions = append(actions, parameterActions...)
 	if len(actions) == 0 || len(actions) > protocol.MaxProposalActions {
 		return nil, fmt.Errorf("the flags give %d actions, expected 1 to %d", len(actions), protocol.MaxProposalActions)
 	}

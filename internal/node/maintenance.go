@@ -34,6 +34,7 @@ type maintenance struct {
 	// stateDamage is the first error of a read that found damage in the state, or nil.
 	stateDamage atomic.Pointer[error]
 	options     Options
+	pruner      recordPruner
 	// progress is nil unless the node is catching up.
 	progress atomic.Pointer[nodeinfo.Progress]
 	// fileMutex keeps Close from running during a backup.
@@ -41,8 +42,9 @@ type maintenance struct {
 }
 
 // openMaintenance creates the components that exchange messages beside the replica.
-func (n *Node) openMaintenance(key protocol.PublicKey) (err error) {
-	options := n.maintenance.options
+func (n *Node) openMaintenance(signer protocol.Signer) (err error) {
+	options, key := n.maintenance.options, signer.PublicKey()
+	n.maintenance.pruner = recordPruner{node: n, signer: signer}
 	n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
 	n.snapshots.UnarchivedDirectory = config.UnarchivedDirectory(options.Home)
 	n.network.snapshots = n.snapshots
@@ -70,6 +72,7 @@ func (n *Node) startMaintenance() {
 		}
 	})
 	n.repeatUntilStopped(time.Second, n.stopForStateDamage)
+	n.repeatUntilStopped(recordSweepInterval, n.maintenance.pruner.pruneRecords)
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()
 	n.loop.workers.Go(func() {

@@ -104,7 +104,7 @@ func Open(options Options) (*Node, error) {
 		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline,
 	}, environment{n.loop, n.network, storage.signer}, observer{n})
 	if err == nil {
-		err = n.openMaintenance(key.PublicKey())
+		err = n.openMaintenance(key)
 	}
 	if err == nil {
 		err = n.network.start(key, n.replica, n.chain.Head().System, n.chain.Genesis(), n.chain.Log())

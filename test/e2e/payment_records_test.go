@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -281,4 +282,43 @@ func TestPreparedProgramPaysOnceAcrossActivation(t *testing.T) {
 		expectedUnits++
 	}
 	require.Equal(t, fmt.Sprint(expectedUnits), p.getUnits(recipient, 0))
+}
+
+func TestValidatorsPruneDatedRecords(t *testing.T) {
+	t.Parallel()
+	const paymentCount = 40
+	c, founders := foundConsortium(t, 2, latestRelease)
+	enactProposal(founders, "--set-parameter", fmt.Sprint("payment_retention_ms=", protocol.MinPaymentRetentionMs))
+	require.Regexp(t, `payment_retention_ms +10000\n`, founders[1].runCommand(0, "governance", "state"))
+	ledger, recipient, createdAt := c.newClient(nil, founders...), protocol.Address{1}, time.Now()
+	calls, operations := make([]client.Payment, paymentCount), make([]protocol.Operation, paymentCount)
+	var group errgroup.Group
+	for index := range calls {
+		// The first record is permanent.
+		if calls[index] = newIDPayment(fmt.Sprint("inv-", index), recipient, 1); index > 0 {
+			calls[index].CreatedAt = createdAt
+		}
+		group.Go(func() (err error) {
+			if operations[index], err = calls[index].BuildOperation(); err == nil {
+				_, err = ledger.PayOnce(t.Context(), calls[index], loadgen.DeriveKey(0))
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	waitUntil(t, func() bool {
+		resolutions, err := ledger.ResolvePayments(t.Context(), deriveAddress(0), operations)
+		return err == nil && !slices.ContainsFunc(resolutions[1:], func(resolution client.Resolution) bool { return resolution.Status != client.PaymentUnknown })
+	})
+
+	// A longer retention does not bring the pruned times back.
+	enactProposal(founders, "--set-parameter", fmt.Sprint("payment_retention_ms=", protocol.DefaultPaymentRetentionMs))
+	_, err := ledger.PayOnce(t.Context(), calls[1], loadgen.DeriveKey(0))
+	require.ErrorIs(t, err, client.ErrPaymentTooOld)
+	result, err := ledger.PayOnce(t.Context(), calls[0], loadgen.DeriveKey(0))
+	require.NoError(t, err)
+	require.Equal(t, protocol.ResultAlreadyPaid, result.Receipt.Result.Code)
+	balance, err := ledger.GetBalance(t.Context(), recipient, 0)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(paymentCount), balance.Amount)
 }

@@ -21,6 +21,33 @@ func ListParameters(parameters protocol.Parameters) (list []Parameter) {
 	return list
 }
 
+// RetentionParameter is the name of the setting that protocol.SetPaymentRetention changes.
+const RetentionParameter = "payment_retention_ms"
+
+// NewParameterActions is NewParameterAction for assignments that may include RetentionParameter, which has its own action.
+func (s State) NewParameterActions(assignments []string) (actions []protocol.Action, _ error) {
+	var others []string
+	for _, assignment := range assignments {
+		text, isRetention := strings.CutPrefix(assignment, RetentionParameter+"=")
+		if !isRetention {
+			others = append(others, assignment)
+			continue
+		}
+		retentionMs, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("%s is %q, expected an integer", RetentionParameter, text)
+		} else if err := protocol.ValidatePaymentRetention(retentionMs); err != nil {
+			return nil, err
+		}
+		actions = append(actions, protocol.SetPaymentRetention{RetentionMs: retentionMs})
+	}
+	if len(others) == 0 {
+		return actions, nil
+	}
+	action, err := s.NewParameterAction(others)
+	return append(actions, action), err
+}
+
 // canUpdateParameters reports whether a proposal can name single parameters.
 func (s State) canUpdateParameters() bool {
 	return protocol.Propose{Actions: []protocol.Action{protocol.UpdateParameters{}}}.Format().Version <= s.Version
@@ -62,5 +89,5 @@ func assignParameter(parameters *protocol.Parameters, name, text string) error {
 		value.SetUint(number)
 		return nil
 	}
-	return fmt.Errorf("parameter %q is unknown, expected one of: %s", name, strings.Join(names, ", "))
+	return fmt.Errorf("parameter %q is unknown, expected one of: %s", name, strings.Join(append(names, RetentionParameter), ", "))
 }

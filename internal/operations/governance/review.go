@@ -54,7 +54,7 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 	case protocol.UpdateParameters:
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, protocol.Parameters{})
 	case protocol.SetPaymentRetention:
-		return "set_payment_retention", fmt.Sprintf("set payment_retention_ms to %d", action.RetentionMs)
+		return "set_payment_retention", fmt.Sprintf("set %s to %d", RetentionParameter, action.RetentionMs)
 	default:
 		panic(fmt.Sprintf("governance: action kind %d has no description", action.Kind()))
 	}

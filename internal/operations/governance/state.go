@@ -14,6 +14,7 @@ import (
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 )
 
 // minKeyPrefixLength keeps a short operator name from matching a key by chance.
@@ -26,7 +27,8 @@ type State struct {
 	Validators *protocol.ValidatorSet `json:"validators"`
 	Parameters protocol.Parameters    `json:"parameters"`
 	Assets     []protocol.Asset       `json:"assets"`
-	// GovernanceAccounts is set only by FetchState.
+	// PaymentRetentionMs is 0 before protocol version 6. It and GovernanceAccounts are set only by FetchState.
+	PaymentRetentionMs uint64                      `json:"payment_retention_ms,omitzero"`
 	GovernanceAccounts protocol.GovernanceAccounts `json:"governance_accounts,omitempty"`
 }
 
@@ -45,6 +47,13 @@ func FetchState(ctx context.Context, ledger *client.Client) (state State, err er
 	}
 	if state.GovernanceAccounts, err = ledger.GetGovernanceAccounts(ctx); err != nil {
 		return State{}, err
+	}
+	if state.Version >= record.Version {
+		policy, _, err := ledger.GetPaymentPolicy(ctx)
+		if err != nil {
+			return State{}, err
+		}
+		state.PaymentRetentionMs = policy.GetRetentionMs()
 	}
 	state.Assets, err = ledger.GetAssets(ctx)
 	return state, err

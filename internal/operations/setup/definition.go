@@ -21,9 +21,15 @@ type Definition struct {
 	// decoder would silently apply the local time zone or round a number.
 	GenesisTime     any                  `toml:"genesis_time"`
 	ProtocolVersion protocol.Version     `toml:"protocol_version"`
-	Parameters      protocol.Parameters  `toml:"parameters"`
+	Parameters      ParametersDefinition `toml:"parameters"`
 	Operators       []OperatorDefinition `toml:"operators"`
 	Assets          []AssetDefinition    `toml:"assets"`
+}
+
+// ParametersDefinition has every setting that governance can change later.
+type ParametersDefinition struct {
+	protocol.Parameters
+	PaymentRetentionMs uint64 `toml:"payment_retention_ms"`
 }
 
 // OperatorDefinition fixes an operator's power, so that its descriptors cannot raise it.
@@ -45,7 +51,7 @@ type AssetDefinition struct {
 // BuildDocument returns the unsealed genesis document of the definition at path.
 // supported lists the rules of this release. The order of descriptors has no effect.
 func BuildDocument(path string, descriptors []Descriptor, supported []protocol.VersionDigest) (*genesis.Document, error) {
-	definition := Definition{Parameters: protocol.NewDefaultParameters("")}
+	definition := Definition{Parameters: ParametersDefinition{Parameters: protocol.NewDefaultParameters("")}}
 	document := &genesis.Document{}
 	err := readTOMLFile(path, &definition)
 	if err == nil {
@@ -64,7 +70,8 @@ func (d *Definition) fillDocument(document *genesis.Document, descriptors []Desc
 	if d.ProtocolVersion == 0 || int(d.ProtocolVersion) > len(supported) {
 		return fmt.Errorf("protocol_version is %d, this release supports 1 to %d", d.ProtocolVersion, len(supported))
 	}
-	document.VersionDigest, document.Parameters = supported[d.ProtocolVersion-1], d.Parameters
+	document.VersionDigest, document.Parameters = supported[d.ProtocolVersion-1], d.Parameters.Parameters
+	document.PaymentRetentionMs = d.Parameters.PaymentRetentionMs
 	if document.Validators, err = d.listValidators(descriptors); err != nil {
 		return err
 	}

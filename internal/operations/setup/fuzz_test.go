@@ -35,7 +35,7 @@ func FuzzDescriptor(f *testing.F) {
 func FuzzDefinition(f *testing.F) {
 	descriptor := signTestDescriptor(f)
 	buildDocument := func(contents []byte) (*genesis.Document, error) {
-		definition, document := Definition{Parameters: protocol.NewDefaultParameters("")}, &genesis.Document{}
+		definition, document := Definition{Parameters: ParametersDefinition{Parameters: protocol.NewDefaultParameters("")}}, &genesis.Document{}
 		if err := config.DecodeTOML(contents, &definition); err != nil {
 			return nil, err
 		}
