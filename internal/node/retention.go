@@ -48,7 +48,7 @@ func (p *recordPruner) buildTransactions() (transactions [][]byte, _ error) {
 		return nil, nil
 	}
 	operations, err := p.sweeper.Advance(retention.State{
-		TimeMs: head.Header.TimeMs, Policy: system.PaymentPolicy, ValidatorIndex: int(index), ValidatorCount: system.NextValidators.Len(),
+		TimeMs: head.Header.TimeMs, Policy: system.PaymentPolicy, ValidatorIndex: index, ValidatorCount: system.NextValidators.Len(),
 		Size: p.node.storage.state.GetStatistics().LiveSize, ListEntries: view.Entries,
 	})
 	for _, operation := range operations {
