@@ -15,8 +15,7 @@ const (
 	verificationDelay = 50 * time.Millisecond
 	verificationUnits = 1024
 	// maxDemands bounds the proposals that are collected at once. A further one replaces the oldest.
-	maxDemands  = 4
-	maxLookBack = 64
+	maxDemands = 4
 )
 
 // Collected reports that every batch of a proposal has arrived and is verified.
@@ -128,12 +127,11 @@ func (c *collector) resolveRanges(now time.Duration, pending *demand) (effects e
 	return effects, isComplete
 }
 
-// requireBatches records the gap at which walk has stopped, and those among the
-// preceding maxLookBack batches. A faulty proposer may name thousands that do not exist.
+// requireBatches records the gap at which walk has stopped, and those among the preceding maxScanLength batches.
 func (c *collector) requireBatches(now time.Duration, pending *demand, held *lane, walk *chainWalk, named Range) effect.List {
 	effects := c.repairer.addGap(now, held, walk.next, pending)
 	walk.scanned = min(walk.scanned, walk.next.Sequence)
-	for walk.scanned > named.Sequence-uint32(named.Count)+1 && walk.scanned+maxLookBack > walk.next.Sequence {
+	for walk.scanned > named.Sequence-uint32(named.Count)+1 && walk.scanned+maxScanLength > walk.next.Sequence {
 		if walk.scanned--; held.bySequence[walk.scanned] == nil {
 			effects.Add(c.repairer.addGap(now, held, BatchRequest{Position: Position{Lane: held.id, Sequence: walk.scanned}}, pending)...)
 		}

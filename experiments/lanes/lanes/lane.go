@@ -33,6 +33,8 @@ type lane struct {
 	// settled <= contiguous <= highest. These are the last sequences that a
 	// committed block named, that follows settled without a gap, and that arrived.
 	settled, contiguous, highest uint32
+	// scanned is the last sequence that the repairer has checked for a gap.
+	scanned uint32
 	// bySequence holds the first version of each unsettled batch, and unsettledUnits their sum.
 	bySequence     map[uint32]*heldBatch
 	unsettledUnits int
@@ -45,13 +47,14 @@ type lane struct {
 	// isWithheld means that this node had to request most batches of the last proposed range, so the owner may send only
 	// to proposers. This node's own link can cause that too, so it still stores and relays the lane, but does not use it.
 	isWithheld bool
-	// isSettledStale means that a block with unknown ranges has committed, so settled may be too low.
+	// isSettledStale means that the lane is new here or a block with unknown ranges has committed, so settled may be too low.
 	isSettledStale bool
 }
 
 func newLane(id ID, layout *Layout) *lane {
 	return &lane{
-		id: id, layout: layout, bySequence: map[uint32]*heldBatch{}, retained: map[uint32]*heldBatch{}, byHash: map[protocol.Hash]*heldBatch{},
+		id: id, layout: layout, isSettledStale: true,
+		bySequence: map[uint32]*heldBatch{}, retained: map[uint32]*heldBatch{}, byHash: map[protocol.Hash]*heldBatch{},
 	}
 }
 

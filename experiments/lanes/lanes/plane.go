@@ -43,7 +43,7 @@ func NewPlane(config Config) *Plane {
 	assertInvariant(config.BatchUnits > 0 && config.BatchUnits <= maxMessageUnits/2, "BatchUnits is %d, expected 1 to %d", config.BatchUnits, maxMessageUnits/2)
 	p := &Plane{config: config}
 	p.store = &store{
-		config: &p.config, self: config.Key.PublicKey(), window: newWindow(&p.config.Parameters), laneByID: map[ID]*lane{}, hasUnknownRanges: true,
+		config: &p.config, self: config.Key.PublicKey(), window: newWindow(&p.config.Parameters), laneByID: map[ID]*lane{},
 	}
 	p.repairer = &repairer{
 		store: p.store, delay: config.RepairDelay, repliedTo: map[protocol.PublicKey]*meter{}, silentUntil: map[protocol.PublicKey]time.Duration{},
@@ -200,11 +200,8 @@ func (p *Plane) appendBatch(now time.Duration, target *lane, held *heldBatch) (e
 	if !held.wasRequested {
 		effects = p.store.relayBatch(target.layout, held.Batch)
 	}
-	for sequence := target.highest + 1; sequence < held.Sequence; sequence++ {
-		effects.Add(p.repairer.addGap(now, target, BatchRequest{Position: Position{Lane: target.id, Sequence: sequence}}, nil)...)
-	}
 	target.appendBatch(held)
-	return effects
+	return append(effects, p.repairer.scanLane(now, target)...)
 }
 
 // storeExcess keeps a batch that only a proposal of the current height needs.
@@ -247,6 +244,9 @@ func (p *Plane) FinishHeight(now time.Duration, block Commit) effect.List {
 	effects := p.origin.finishHeight(now, block)
 	for _, own := range p.owners {
 		effects.Add(own.advance(now)...)
+	}
+	for _, held := range p.store.lanes {
+		effects.Add(p.repairer.scanLane(now, held)...)
 	}
 	return append(effects, p.repairer.timer.schedule(now)...)
 }

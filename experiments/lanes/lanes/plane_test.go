@@ -195,6 +195,19 @@ func TestFloodingOwnerIsBoundedByWindow(t *testing.T) {
 	require.Len(t, store.laneByID[ID{}].byHash, store.window.getReceiveLimit(n.layout)/100)
 }
 
+func TestDistantSequencesCauseBoundedGaps(t *testing.T) {
+	n := newRegionalNetwork(t)
+	distant := &Batch{Header: Header{Position: Position{Sequence: maxRangeLength - 1}}}
+	n.sendMessage(0, 3, n.forgeBatch(0, distant, n.createTransfers(1)))
+	invented := Ranges{{Position: Position{Lane: ID{Owner: 4}, Sequence: maxRangeLength}, Count: maxRangeLength, Tip: protocol.Hash{1}}}
+	n.perform(3, n.planes[3].CollectRanges(n.now, n.keys[7].PublicKey(), invented))
+	n.runFor(time.Second)
+	require.Len(t, n.planes[3].repairer.gaps, 2*maxScanLength+1)
+	require.Empty(t, n.collected)
+	n.finishHeight(Commit{HasRanges: true})
+	require.Len(t, n.planes[3].repairer.gaps, maxScanLength)
+}
+
 func TestRepliesToOnePeerAreBounded(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.submitTransfers(2, 40)

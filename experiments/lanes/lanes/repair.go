@@ -15,6 +15,8 @@ const (
 	maxRepairDelay = time.Second
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
 	maxLaneRequests = 16
+	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
+	maxScanLength = 64
 	// retryDelay follows a refusal, once for each earlier attempt.
 	retryDelay = 10 * time.Millisecond
 	// replyTimeout is added to two round trips and the repair delay.
@@ -69,6 +71,16 @@ func (r *repairer) addGap(now time.Duration, held *lane, request BatchRequest, r
 	}
 	missing.Hash, missing.demand = cmp.Or(missing.Hash, request.Hash), cmp.Or(requiredBy, missing.demand)
 	return r.timer.schedule(missing.dueAt)
+}
+
+// scanLane records the gaps below the highest batch, at most maxScanLength beyond the contiguous tip.
+func (r *repairer) scanLane(now time.Duration, held *lane) (effects effect.List) {
+	for held.scanned = max(held.scanned, held.contiguous); held.scanned < min(held.highest, held.contiguous+maxScanLength); {
+		if held.scanned++; held.bySequence[held.scanned] == nil {
+			effects.Add(r.addGap(now, held, BatchRequest{Position: Position{Lane: held.id, Sequence: held.scanned}}, nil)...)
+		}
+	}
+	return effects
 }
 
 // removeGap follows the arrival of its batch.

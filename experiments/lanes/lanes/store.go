@@ -22,8 +22,6 @@ type store struct {
 	// proposers have a lane without being assigned one.
 	proposers   []protocol.PublicKey
 	commitCount uint64
-	// hasUnknownRanges is the initial isSettledStale of a lane.
-	hasUnknownRanges bool
 }
 
 func (s *store) setTerms(current *Layout, adjacent []*Layout) {
@@ -56,7 +54,6 @@ func (s *store) openLane(id ID) *lane {
 		return nil
 	}
 	added := newLane(id, layout)
-	added.isSettledStale = s.hasUnknownRanges
 	s.laneByID[id], s.lanes = added, append(s.lanes, added)
 	return added
 }
@@ -76,7 +73,7 @@ func (s *store) hasCapacity(held *lane, batch *Batch) bool {
 	return held.isInSpan(batch.Sequence) && held.unsettledUnits+batch.units <= limit
 }
 
-// adoptSettled believes the owner about its committed batches, once after a block with
+// adoptSettled believes the owner about its committed batches, at first and once after a block with
 // unknown ranges. If it were always believed, a faulty owner could reopen its window at will.
 func (s *store) adoptSettled(held *lane, batch *Batch) {
 	if held.isSettledStale {
@@ -103,7 +100,6 @@ func (s *store) relayBatch(layout *Layout, batch *Batch) effect.List {
 
 func (s *store) finishHeight(block Commit) {
 	s.commitCount++
-	s.hasUnknownRanges = !block.HasRanges
 	for _, named := range block.Ranges {
 		if held := s.openLane(named.Lane); held != nil {
 			if first := held.bySequence[named.Sequence]; first != nil && first.hash != named.Tip {
