@@ -49,8 +49,9 @@ type scenario struct {
 	fault                                string
 	hasOneOrigin, hasHints, printsBlocks bool
 	// regionMode is "recorded", "unrecorded", or "one" for a network in a single region.
-	regionMode string
-	seed       uint64
+	regionMode  string
+	seed        uint64
+	lossPercent float64
 
 	keys        []*protocol.PrivateKey
 	validators  *protocol.ValidatorSet
@@ -63,6 +64,7 @@ func (s *scenario) registerFlags(flags *flag.FlagSet) {
 	s.Parameters = lanes.NewParameters(time.Second)
 	flags.IntVar(&s.validatorCount, "validators", 150, "number of validators")
 	flags.IntVar(&s.linkMbit, "mbit", 10_000, "simulated rate of each link, in each direction")
+	flags.Float64Var(&s.lossPercent, "loss", 0, "simulated percentage of lost packets")
 	flags.IntVar(&s.rate, "rate", 10_000, "offered transfers a second")
 	flags.IntVar(&s.baseRate, "base-rate", 3_000, "offered transfers a second before the step to -rate")
 	flags.DurationVar(&s.warmup, "warmup", 3*time.Second, "time of the step, from which on the run is measured")
@@ -82,6 +84,7 @@ func (s *scenario) registerFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&s.SpillDelay, "spill-delay", s.SpillDelay, "see lanes.Parameters")
 	flags.IntVar(&s.MinRate, "min-rate", s.MinRate, "see lanes.Parameters")
 	flags.DurationVar(&s.PacingDelay, "pacing-delay", s.PacingDelay, "see lanes.Parameters")
+	flags.Float64Var(&s.DuplicateShare, "duplicate-share", s.DuplicateShare, "see lanes.Parameters")
 	flags.DurationVar(&s.WindowSlack, "window-slack", s.WindowSlack, "see lanes.Parameters")
 	flags.Float64Var(&s.PacingGain, "pacing-gain", s.PacingGain, "see lanes.Parameters")
 	flags.DurationVar(&s.MaxBacklog, "max-backlog", s.MaxBacklog, "see lanes.Parameters")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"container/heap"
+	"math/rand/v2"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -47,7 +48,7 @@ func (q *eventQueue) Pop() any {
 // machine holds when each of three FIFO servers is next idle.
 type machine struct{ uplinkAt, downlinkAt, processorAt time.Duration }
 
-// simulation is a host with link rates and CPU costs, but without TCP or loss. Small messages bypass the send queue.
+// simulation is a host with link rates and CPU costs, but without congestion control. Small messages bypass the send queue.
 type simulation struct {
 	scenario   *scenario
 	now        time.Duration
@@ -55,12 +56,18 @@ type simulation struct {
 	eventCount uint64
 	validators []*validator
 	machines   []machine
+	random     *rand.Rand
+	// orderedAt holds the last arrival on each connection that has lost a packet.
+	orderedAt map[connection]time.Duration
 	// isValid caches the owners' signatures, which every validator checks.
 	isValid map[protocol.Hash]bool
 }
 
 func simulate(s *scenario) summary {
-	sim := &simulation{scenario: s, machines: make([]machine, s.validatorCount), isValid: map[protocol.Hash]bool{}}
+	sim := &simulation{
+		scenario: s, machines: make([]machine, s.validatorCount), isValid: map[protocol.Hash]bool{},
+		random: newRandom(s.seed, -1), orderedAt: map[connection]time.Duration{},
+	}
 	for index := range s.validatorCount {
 		sim.validators = append(sim.validators, newValidator(s, sim, index, sim, newLoad(s, index, false)))
 		sim.validators[index].wakeAt(0)
@@ -123,6 +130,38 @@ func (s *simulation) runTask(index int, task effect.Run) {
 	})
 }
 
+type connection struct {
+	sender, recipient int
+	isUrgent          bool
+}
+
+// computeArrival adds the recovery of lost packets, for which later messages of the connection wait. A later
+// packet reveals a loss within a round trip. The last one needs a probe, which is later still for a lone packet.
+func (s *simulation) computeArrival(path connection, sentAt time.Duration, size int) time.Duration {
+	const loneProbeDelay = 200 * time.Millisecond
+	roundTrip, packetCount := s.scenario.getRoundTrip(path.sender, path.recipient), size/packetPayloadSize+1
+	if s.scenario.lossPercent == 0 {
+		return sentAt + roundTrip/2
+	}
+	var recovery time.Duration
+	for packet := range packetCount {
+		switch {
+		case 100*s.random.Float64() >= s.scenario.lossPercent:
+		case packetCount == 1:
+			recovery = roundTrip + loneProbeDelay
+		case packet == packetCount-1:
+			recovery = 2*roundTrip + 2*time.Millisecond
+		default:
+			recovery = roundTrip * 5 / 4
+		}
+	}
+	arrivesAt := max(sentAt+roundTrip/2+recovery, s.orderedAt[path])
+	if recovery > 0 {
+		s.orderedAt[path] = arrivesAt
+	}
+	return arrivesAt
+}
+
 func (s *simulation) sendMessage(sender int, message wire.Message, recipients []int) {
 	size := len(codec.Encode(message))
 	linkSize := size + frameSize + ((size+frameSize)/packetPayloadSize+1)*packetOverhead
@@ -136,7 +175,7 @@ func (s *simulation) sendMessage(sender int, message wire.Message, recipients []
 			sentAt = s.now + time.Duration(position+1)*duration
 		}
 		sentBytes[min(len(sentBytes)-1, int(sentAt/time.Second))] += linkSize
-		s.scheduleCall(recipient, sentAt+s.scenario.getRoundTrip(sender, recipient)/2, func() {
+		s.scheduleCall(recipient, s.computeArrival(connection{sender, recipient, isUrgent}, sentAt, size), func() {
 			peer, v := &s.machines[recipient], s.validators[recipient]
 			peer.downlinkAt = max(peer.downlinkAt+duration, s.now)
 			receivedAt := peer.downlinkAt

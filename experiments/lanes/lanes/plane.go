@@ -190,6 +190,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	if filled != nil {
 		effects.Add(p.repairer.removeGap(now, filled)...)
 	}
+	p.repairer.recordBatch()
 	p.origin.recordEchoes(now, target, batch)
 	return append(effects, p.collector.addBatch(now, held)...)
 }

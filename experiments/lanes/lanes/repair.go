@@ -13,6 +13,7 @@ import (
 const (
 	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
 	maxRepairDelay = time.Second
+	delayStep      = 0.125
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
 	maxLaneRequests = 16
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
@@ -45,7 +46,7 @@ type repairer struct {
 	store *store
 	gaps  []*gap
 	timer timer
-	// delay doubles when a requested batch also arrives from its relay, and shrinks with each other reply.
+	// delay is how long a batch is missing before it is requested.
 	delay time.Duration
 	// replied counts the units of all recent replies, and repliedTo those to each validator.
 	replied     meter
@@ -89,11 +90,17 @@ func (r *repairer) removeGap(now time.Duration, filled *gap) effect.List {
 	if filled.attemptCount == 0 {
 		return nil
 	}
-	r.delay = max(r.store.config.RepairDelay, r.delay-r.delay/16)
 	return r.timer.schedule(now)
 }
 
-func (r *repairer) recordDuplicate() { r.delay = min(maxRepairDelay, 2*r.delay) }
+// recordDuplicate and recordBatch move the delay to the lowest value at which duplicates are at most DuplicateShare of the batches.
+func (r *repairer) recordDuplicate() {
+	r.delay = min(maxRepairDelay, time.Duration(float64(r.delay)*(1+delayStep)))
+}
+
+func (r *repairer) recordBatch() {
+	r.delay = max(r.store.config.RepairDelay, time.Duration(float64(r.delay)*(1-delayStep*r.store.config.DuplicateShare)))
+}
 
 // dropObsolete forgets the proposals of a committed height, and the gaps that no later proposal can need.
 func (r *repairer) dropObsolete(now time.Duration) {
