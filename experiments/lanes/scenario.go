@@ -84,7 +84,6 @@ func (s *scenario) registerFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&s.SpillDelay, "spill-delay", s.SpillDelay, "see lanes.Parameters")
 	flags.IntVar(&s.MinRate, "min-rate", s.MinRate, "see lanes.Parameters")
 	flags.DurationVar(&s.PacingDelay, "pacing-delay", s.PacingDelay, "see lanes.Parameters")
-	flags.Float64Var(&s.DuplicateShare, "duplicate-share", s.DuplicateShare, "see lanes.Parameters")
 	flags.DurationVar(&s.WindowSlack, "window-slack", s.WindowSlack, "see lanes.Parameters")
 	flags.Float64Var(&s.PacingGain, "pacing-gain", s.PacingGain, "see lanes.Parameters")
 	flags.DurationVar(&s.MaxBacklog, "max-backlog", s.MaxBacklog, "see lanes.Parameters")

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -54,7 +55,9 @@ type collector struct {
 	unverified      []*heldBatch
 	unverifiedUnits int
 	isVerifying     bool
-	timer           timer
+	// oldestAt is when the first batch of the running task arrived.
+	oldestAt time.Duration
+	timer    timer
 }
 
 func (c *collector) addDemand(now time.Duration, proposer protocol.PublicKey, ranges Ranges) effect.List {
@@ -175,6 +178,14 @@ func joinBatches(complete *demand) Collected {
 	return joined
 }
 
+// computeBacklogMs returns how much longer than verificationDelay the oldest unverified batch has waited.
+func (c *collector) computeBacklogMs(now time.Duration) uint16 {
+	if !c.isVerifying {
+		return 0
+	}
+	return uint16(min(math.MaxUint16, max(0, now-c.oldestAt-verificationDelay).Milliseconds()))
+}
+
 // verifyBatches starts one task for all waiting batches, unless one is running.
 func (c *collector) verifyBatches() effect.List {
 	if c.isVerifying || len(c.unverified) == 0 {
@@ -184,7 +195,7 @@ func (c *collector) verifyBatches() effect.List {
 	for _, held := range joined {
 		transactions, hints = append(transactions, held.transactions...), append(hints, held.hints...)
 	}
-	c.unverified, c.unverifiedUnits, c.isVerifying = nil, 0, true
+	c.unverified, c.unverifiedUnits, c.isVerifying, c.oldestAt = nil, 0, true, joined[0].arrivedAt
 	var invalidIndexes []int
 	return effect.List{effect.Prefetch{Transactions: transactions}, effect.Run{Name: "verify batches", Transactions: transactions, Work: func() error {
 		invalidIndexes = c.store.config.Verifier.FindInvalid(transactions, hints)

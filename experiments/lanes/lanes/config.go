@@ -58,8 +58,6 @@ type Parameters struct {
 	Format broadcast.Format
 	// RepairDelay is the least time for which a batch is missing before it is requested.
 	RepairDelay time.Duration
-	// DuplicateShare is the share of the batches that may arrive twice because they were requested too early.
-	DuplicateShare float64
 	// SpillDelay is the queueing at an owner from which on an origin prefers other lanes.
 	SpillDelay time.Duration
 	// EchoTimeout plus a round trip is how long an origin waits to see its transactions in a batch.
@@ -80,7 +78,7 @@ func NewParameters(blockInterval time.Duration) Parameters {
 	return Parameters{
 		BlockInterval: blockInterval, ForwardInterval: 25 * time.Millisecond,
 		BatchInterval: 25 * time.Millisecond, BatchUnits: 64, Format: broadcast.FormatPacked,
-		SpillDelay: 60 * time.Millisecond, RepairDelay: 40 * time.Millisecond, DuplicateShare: 0.05, EchoTimeout: 350 * time.Millisecond,
+		SpillDelay: 60 * time.Millisecond, RepairDelay: 60 * time.Millisecond, EchoTimeout: 350 * time.Millisecond,
 		WindowSlack: 700 * time.Millisecond, MinRate: 15_000,
 		PacingGain: 1.5, PacingDelay: 150 * time.Millisecond, MaxBacklog: time.Second,
 	}

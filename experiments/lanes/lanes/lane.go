@@ -19,8 +19,8 @@ type heldBatch struct {
 	isVerified     bool
 	invalidIndexes []int
 	wasRequested   bool
-	// sentAt and awaitedRelays are set at the owner. The relays have not acknowledged the batch.
-	sentAt        time.Duration
+	arrivedAt      time.Duration
+	// awaitedRelays is set at the owner, and holds the relays that have not acknowledged the batch.
 	awaitedRelays []protocol.PublicKey
 	// expiresAt is the count of commits at which the batch is dropped, or zero while it may be proposed.
 	expiresAt uint64

@@ -261,7 +261,17 @@ func (BatchUnavailable) Kind() wire.Kind { return KindBatchUnavailable }
 
 // BatchAcknowledgement tells an owner that a relay has its batch. It is sent
 // as bulk data, behind the relay's copies, so that its delay includes theirs.
-type BatchAcknowledgement struct{ Position }
+type BatchAcknowledgement struct {
+	Position
+	// BacklogMs is how far the relay's verification lags, so that owners also slow down for busy processors.
+	BacklogMs uint16
+}
+
+// EncodeTo implements wire.Message.
+func (m BatchAcknowledgement) EncodeTo(w *codec.Writer) {
+	m.Position.EncodeTo(w)
+	w.Uint16(m.BacklogMs)
+}
 
 // Kind implements wire.Message.
 func (BatchAcknowledgement) Kind() wire.Kind { return KindBatchAcknowledgement }
@@ -281,6 +291,8 @@ var readers = map[wire.Kind]func(*codec.Reader) wire.Message{
 	KindBatchRequest: func(r *codec.Reader) wire.Message {
 		return BatchRequest{Position: readPosition(r), Hash: protocol.ReadHash(r)}
 	},
-	KindBatchAcknowledgement: func(r *codec.Reader) wire.Message { return BatchAcknowledgement{readPosition(r)} },
-	KindBatchUnavailable:     func(r *codec.Reader) wire.Message { return BatchUnavailable{readPosition(r)} },
+	KindBatchAcknowledgement: func(r *codec.Reader) wire.Message {
+		return BatchAcknowledgement{Position: readPosition(r), BacklogMs: r.Uint16()}
+	},
+	KindBatchUnavailable: func(r *codec.Reader) wire.Message { return BatchUnavailable{readPosition(r)} },
 }

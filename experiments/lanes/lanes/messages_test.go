@@ -39,7 +39,7 @@ func FuzzDecodeHasOneEncoding(f *testing.F) {
 	position, config := Position{Sequence: 1}, &Config{Parameters: NewParameters(1), Key: n.payer}
 	batch := signBatch(config, Header{Position: position, Relays: []uint16{1, 2}}, n.createTransfers(2))
 	for _, message := range []wire.Message{
-		batch, Forward{contents: batch.contents}, BatchRequest{position, protocol.Hash{1}}, BatchUnavailable{position}, BatchAcknowledgement{position},
+		batch, Forward{contents: batch.contents}, BatchRequest{position, protocol.Hash{1}}, BatchUnavailable{position}, BatchAcknowledgement{position, 7},
 	} {
 		f.Add(uint8(message.Kind()), codec.Encode(message))
 	}

@@ -84,14 +84,15 @@ func (o *owner) advance(now time.Duration) effect.List {
 }
 
 // handleAcknowledgement counts one sample from each relay of a batch.
-func (o *owner) handleAcknowledgement(now time.Duration, sender protocol.PublicKey, sequence uint32) {
-	held := o.lane.bySequence[sequence]
+func (o *owner) handleAcknowledgement(now time.Duration, sender protocol.PublicKey, message BatchAcknowledgement) {
+	held := o.lane.bySequence[message.Sequence]
 	if held == nil {
 		return
 	}
 	if index := slices.Index(held.awaitedRelays, sender); index >= 0 {
 		held.awaitedRelays = slices.Delete(held.awaitedRelays, index, index+1)
-		o.pacer.recordDelay(now - held.sentAt - o.store.config.Peers.GetRoundTrip(sender))
+		linkDelay := now - held.arrivedAt - o.store.config.Peers.GetRoundTrip(sender)
+		o.pacer.recordDelay(max(linkDelay, time.Duration(message.BacklogMs)*time.Millisecond))
 	}
 }
 
@@ -101,7 +102,7 @@ func (o *owner) publishBatch(now time.Duration, batch *Batch) effect.List {
 		o.lane.isFaulty = true // Another process with this key has cut that sequence.
 		return nil
 	}
-	held := &heldBatch{Batch: batch, hash: batch.computeHash(o.store.config.Genesis), isVerified: true, sentAt: now}
+	held := &heldBatch{Batch: batch, hash: batch.computeHash(o.store.config.Genesis), isVerified: true, arrivedAt: now}
 	for _, relay := range batch.Relays {
 		held.awaitedRelays = append(held.awaitedRelays, o.lane.layout.getKey(relay))
 	}

@@ -108,7 +108,7 @@ func (p *Plane) HandleMessage(now time.Duration, sender protocol.PublicKey, mess
 	case BatchAcknowledgement:
 		for _, own := range p.owners {
 			if own.lane.id == message.Lane {
-				own.handleAcknowledgement(now, sender, message.Sequence)
+				own.handleAcknowledgement(now, sender, message)
 			}
 		}
 	case BatchRequest:
@@ -155,7 +155,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	if target == nil {
 		return nil
 	}
-	held := &heldBatch{Batch: batch, hash: batch.computeHash(p.config.Genesis)}
+	held := &heldBatch{Batch: batch, hash: batch.computeHash(p.config.Genesis), arrivedAt: now}
 	if first := target.byHash[held.hash]; first != nil {
 		if first.wasRequested {
 			first.wasRequested = false
@@ -179,7 +179,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	case !target.isFaulty && p.store.hasCapacity(target, batch):
 		effects = p.appendBatch(now, target, held)
 		if sender == target.getOwnerKey() {
-			effects.Send(BatchAcknowledgement{batch.Position}, sender)
+			effects.Send(BatchAcknowledgement{Position: batch.Position, BacklogMs: p.collector.computeBacklogMs(now)}, sender)
 		}
 	case isRequired:
 		filled.demand.excessSize += batch.size
@@ -190,7 +190,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	if filled != nil {
 		effects.Add(p.repairer.removeGap(now, filled)...)
 	}
-	p.repairer.recordBatch()
+	p.repairer.recordBatch(held.wasRequested)
 	p.origin.recordEchoes(now, target, batch)
 	return append(effects, p.collector.addBatch(now, held)...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 )
 
@@ -302,6 +303,16 @@ func TestOverloadRefusesPaymentsAndServesOriginsInTurn(t *testing.T) {
 	}
 	n.requireCommitted(slices.Concat(submitted, urgent), slices.Concat(first, second, n.commitBlock(5), n.commitBlock(5)))
 	require.False(t, n.planes[2].IsOverloaded(n.now))
+}
+
+func TestAcknowledgementReportsVerificationBacklog(t *testing.T) {
+	n := newRegionalNetwork(t)
+	plane, first := n.planes[3], n.forgeBatch(0, nil, n.createTransfers(1))
+	plane.HandleMessage(n.now, n.keys[0].PublicKey(), first)
+	plane.Advance(n.now + verificationDelay) // The task that this starts never ends.
+	second := n.forgeBatch(0, first, n.createTransfers(1))
+	require.Contains(t, plane.HandleMessage(n.now+verificationDelay+time.Second, n.keys[0].PublicKey(), second),
+		effect.Send{Message: BatchAcknowledgement{second.Position, 1000}, Recipients: []protocol.PublicKey{n.keys[0].PublicKey()}})
 }
 
 func TestPacerIgnoresMinorityOfLateAcknowledgements(t *testing.T) {

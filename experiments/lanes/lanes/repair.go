@@ -13,7 +13,6 @@ import (
 const (
 	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
 	maxRepairDelay = time.Second
-	delayStep      = 0.125
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
 	maxLaneRequests = 16
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
@@ -93,13 +92,16 @@ func (r *repairer) removeGap(now time.Duration, filled *gap) effect.List {
 	return r.timer.schedule(now)
 }
 
-// recordDuplicate and recordBatch move the delay to the lowest value at which duplicates are at most DuplicateShare of the batches.
-func (r *repairer) recordDuplicate() {
-	r.delay = min(maxRepairDelay, time.Duration(float64(r.delay)*(1+delayStep)))
-}
+func (r *repairer) recordDuplicate() { r.delay = min(maxRepairDelay, 2*r.delay) }
 
-func (r *repairer) recordBatch() {
-	r.delay = max(r.store.config.RepairDelay, time.Duration(float64(r.delay)*(1-delayStep*r.store.config.DuplicateShare)))
+// recordBatch lowers the delay: quickly while requests supply batches, and otherwise within about 15 s. A needless
+// request costs goodput on a full link, so one duplicate undoes 11 such requests or 700 other batches.
+func (r *repairer) recordBatch(wasRequested bool) {
+	divisor := time.Duration(1024)
+	if wasRequested {
+		divisor = 16
+	}
+	r.delay = max(r.store.config.RepairDelay, r.delay-r.delay/divisor)
 }
 
 // dropObsolete forgets the proposals of a committed height, and the gaps that no later proposal can need.
