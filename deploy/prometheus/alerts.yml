@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Too few operators run an archive.
+      # Install deploy/sysctl/60-nerova.conf, for a container on its host, and restart the node.
+      - alert: NerovaLacksBBR
+        expr: nerova_bbr_available == 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node runs without BBR, so packet loss can stop its payments.
       # Add archives, or enlarge the volume.
       - alert: NerovaDiskFilling
         expr: nerova_disk_remaining_seconds < 14 * 86400 and nerova_block_log_bounded == 0

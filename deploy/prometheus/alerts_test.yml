@@ -304,6 +304,18 @@ tests:
           - exp_labels: {job: nerova, instance: firing-1, severity: warning}
             exp_annotations: {summary: "Too few operators run an archive."}
 
+  # Quiet: a node with BBR.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_bbr_available{job="nerova", instance="firing-1"}', values: '0x30'}
+      - {series: 'nerova_bbr_available{job="nerova", instance="quiet-1"}', values: '1x30'}
+    alert_rule_test:
+      - alertname: NerovaLacksBBR
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "The node runs without BBR, so packet loss can stop its payments."}
+
   # Quiet: a node that prunes.
   - interval: 1m
     input_series:

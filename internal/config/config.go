@@ -30,9 +30,12 @@ type Config struct {
 
 // Peer configures connections to other nodes.
 type Peer struct {
-	ListenAddress     string     `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
-	AdvertisedAddress string     `toml:"advertised_address" comment:"host:port that other nodes dial. The node signs and announces it. Empty: announce nothing."`
-	Nodes             []PeerNode `toml:"nodes,omitempty" comment:"Followers, seeds and overrides of validators' addresses. Changes apply without a restart."`
+	ListenAddress     string `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
+	AdvertisedAddress string `toml:"advertised_address" comment:"host:port that other nodes dial. The node signs and announces it. Empty: announce nothing."`
+	// AllowsWithoutBBR lets a new node start on a host that cannot have BBR. It is off because packet loss then
+	// limits each distant peer to about 100 kB/s. Turn it on only for links without loss. See journal/send-queue.md.
+	AllowsWithoutBBR bool       `toml:"allow_without_bbr,omitempty" comment:"Let a new node start although the kernel refuses the TCP congestion control BBR."`
+	Nodes            []PeerNode `toml:"nodes,omitempty" comment:"Followers, seeds and overrides of validators' addresses. Changes apply without a restart."`
 }
 
 // PeerNode admits a node outside the validator set, or overrides a validator's address.

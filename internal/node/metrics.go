@@ -86,6 +86,8 @@ func (n *Node) registerStatistics() {
 	}
 	m.registerGauge("nerova_uplink_rate_bytes_per_second", "Rate at which the node paces bulk data to its peers, or 0 while its link is not the limit.", nil,
 		func() int64 { return int64(n.network.GetUplinkRate()) })
+	m.registerGauge("nerova_bbr_available", "1 if peer connections use the TCP congestion control BBR, without which packet loss limits them.", nil,
+		func() int64 { return map[bool]int64{true: 1}[n.network.hasBBR] })
 	for lane := range transport.LaneCount {
 		m.registerLane(n.network.transport, transport.Lane(lane))
 	}

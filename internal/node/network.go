@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
@@ -33,6 +34,7 @@ type network struct {
 	home       string
 	release    int
 	needsHints bool
+	hasBBR     bool
 	settings   config.Peer
 	addresses  map[protocol.PublicKey]string
 	logger     *slog.Logger
@@ -54,16 +56,19 @@ func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *n
 	return n
 }
 
-func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System, origin protocol.Checkpoint, log discovery.TransitionLog) error {
-	listener, err := net.Listen("tcp", n.settings.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen for peers: %w", err)
-	}
+func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System, origin protocol.Checkpoint, log *blocklog.Log) error {
 	n.replica = target
 	n.directory = discovery.New(discovery.Config{
 		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses, GenesisCheckpoint: origin, Log: log,
 		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger,
 	})
+	if err := n.requireCongestionControl(transport.CheckCongestionControl(), log.Height(), n.directory.IsNetworkLocal()); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
 	n.transport, err = transport.New(transport.Config{
 		Key: key, Genesis: system.Genesis, Capabilities: wire.GetOfferedCapabilities(n.release, n.needsHints), Listener: listener, Logger: n.logger, Handler: n,
 		Transitions: n.directory,

@@ -27,6 +27,9 @@ func isNetworkLocal(settings Config) bool {
 	return (localCount > 0 && localCount == addressCount) || netaddress.IsLocal(getHost(settings.Settings.AdvertisedAddress))
 }
 
+// IsNetworkLocal reports whether all nodes are expected on this machine or its link.
+func (d *Directory) IsNetworkLocal() bool { return d.isNetworkLocal }
+
 // isRemote reports whether an address that a peer chose must not lead to this machine's own
 // services. The node's own host name may, because many systems resolve it to a loopback address.
 func (d *Directory) isRemote(address string) bool {

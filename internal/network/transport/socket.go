@@ -21,7 +21,8 @@ const (
 	maxHandshakeBytes = 16 << 10
 	// keepAliveIdleTime keeps idle lanes in the tables of firewalls and NATs.
 	keepAliveIdleTime = time.Minute
-	// congestionControl keeps its congestion window across idle periods, unlike CUBIC.
+	// congestionControl keeps its window across idle periods and random losses. With 1% loss and
+	// a round trip of 200 ms, CUBIC carries under 100 kB/s, whatever the rate of the link.
 	congestionControl = "bbr"
 )
 
@@ -54,6 +55,9 @@ type socket struct {
 	writeMutex  sync.Mutex
 	writeBuffer *bufio.Writer // non-nil between beginBatch and flushBatch
 }
+
+// CheckCongestionControl returns why this process cannot use BBR, or nil.
+func CheckCongestionControl() error { return checkCongestionControl(congestionControl) }
 
 func newSocket(conn net.Conn, timeScale int) (*socket, error) {
 	tcp, isTCP := conn.(*net.TCPConn)

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"log/slog"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -29,19 +29,19 @@ func tuneSocket(raw syscall.RawConn, timeScale int) {
 	})
 }
 
-// warnIfCongestionControlIsUnavailable asks the kernel on an unconnected socket. A process
-// without CAP_NET_ADMIN may select only what net.ipv4.tcp_allowed_congestion_control lists.
-func warnIfCongestionControlIsUnavailable(logger *slog.Logger, algorithm string) {
+// checkCongestionControl asks the kernel on an unconnected socket. A process without
+// CAP_NET_ADMIN may select only what net.ipv4.tcp_allowed_congestion_control lists.
+func checkCongestionControl(algorithm string) error {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return
+		return fmt.Errorf("create a TCP socket: %w", err)
 	}
 	defer unix.Close(descriptor)
 	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm); err != nil {
 		actual, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION) // Empty if unknown.
-		logger.Warn("the kernel refuses the TCP congestion control, so blocks travel slower; install deploy/sysctl/60-nerova.conf",
-			"requested", algorithm, "actual", actual, "error", err)
+		return fmt.Errorf("the kernel refuses the TCP congestion control %q and would use %q: %w", algorithm, actual, err)
 	}
+	return nil
 }
 
 func (s *socket) getInfo() (info *unix.TCPInfo, found bool) {

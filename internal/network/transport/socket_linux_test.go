@@ -1,12 +1,12 @@
 package transport
 
 import (
-	"log/slog"
 	"net"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestStatusShowsAbandonedConnectionWithUnreadInput(t *testing.T) {
@@ -26,12 +26,36 @@ func TestStatusShowsAbandonedConnectionWithUnreadInput(t *testing.T) {
 	waitUntil(t, func() bool { return accepted.getStatus().isClosedByPeer })
 }
 
-func TestRefusedCongestionControlIsLogged(t *testing.T) {
-	var log strings.Builder
-	logger := slog.New(slog.NewTextHandler(&log, nil))
-	warnIfCongestionControlIsUnavailable(logger, "reno")
-	require.Empty(t, log.String())
-	warnIfCongestionControlIsUnavailable(logger, "missing")
-	require.Regexp(t, `level=WARN .*deploy/sysctl/60-nerova.conf.* requested=missing actual=\w+ `, log.String())
-	require.FileExists(t, "../../../deploy/sysctl/60-nerova.conf")
+func TestRefusedCongestionControlIsReported(t *testing.T) {
+	require.NoError(t, checkCongestionControl("reno"))
+	require.Regexp(t, `refuses the TCP congestion control "missing" and would use "\w+"`, checkCongestionControl("missing"))
+}
+
+func TestCappedBackoffDoesNotShortenTheKernelsTimeout(t *testing.T) {
+	sender, receiver := startPair(t)
+	for _, c := range sender.findOpenSession(receiver.publicKey).listConnections() {
+		require.GreaterOrEqual(t, getSocketOption(t, c.socket, unix.TCP_USER_TIMEOUT), 120_000)
+	}
+}
+
+func TestUnsentLimitFollowsTheRateOfTheConnection(t *testing.T) {
+	sender, receiver := startPair(t)
+	s := sender.findOpenSession(receiver.publicKey).connections[LaneBulk].socket
+	require.True(t, sender.Send(receiver.publicKey, LaneBulk, 0, nil))
+	waitUntil(t, func() bool { return getSocketOption(t, s, unix.TCP_NOTSENT_LOWAT) > 0 })
+
+	for expected, progress := range map[int]tcpProgress{
+		minUnsentBytes: {windowBytes: 6000, roundTrip: 200 * time.Millisecond},
+		256 << 10:      {windowBytes: 1 << 20, roundTrip: 200 * time.Millisecond},
+		maxUnsentBytes: {windowBytes: 1 << 20, roundTrip: time.Millisecond},
+	} {
+		require.Equal(t, expected, computeUnsentLimit(progress))
+	}
+}
+
+func getSocketOption(t *testing.T, s *socket, option int) (value int) {
+	var err error
+	require.NoError(t, s.raw.Control(func(descriptor uintptr) { value, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option) }))
+	require.NoError(t, err)
+	return value
 }

@@ -3,7 +3,7 @@
 package transport
 
 import (
-	"log/slog"
+	"errors"
 	"syscall"
 )
 
@@ -21,4 +21,6 @@ func (*socket) setUnsentLimit(int) {}
 
 func (*socket) restartCongestionControl() {}
 
-func warnIfCongestionControlIsUnavailable(*slog.Logger, string) {}
+func checkCongestionControl(string) error {
+	return errors.New("only Linux has the TCP congestion control BBR")
+}

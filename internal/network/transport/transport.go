@@ -140,7 +140,6 @@ func New(config Config) (*Transport, error) {
 		t.computeHeapSize = memorybudget.ComputeHeapSize
 	}
 	t.queueBudget.setLimits(t.computeHeapSize(), 0)
-	warnIfCongestionControlIsUnavailable(t.logger, congestionControl)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.uplink.startedAt, t.uplink.samplingRequests = time.Now(), make(chan struct{}, 1)
 	t.goroutines.Go(t.runTicker)
