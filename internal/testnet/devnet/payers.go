@@ -5,6 +5,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
 )
 
 // maxPayerEndpoints bounds the nodes that one payer lists, because a machine has a payer for each node.
@@ -22,6 +23,8 @@ func (n *Network) openPayer(ctx context.Context, firstIndex int) (loadgen.Payer,
 	for position := range count {
 		settings.Endpoints = append(settings.Endpoints, all[(firstIndex+position*len(all)/count)%len(all)])
 	}
+	// No client of release 4 has paid an ID of the trace, so an account can migrate once protocol version 6 is active.
+	settings.PlanMigration = func(protocol.Address) (release4IDs []string, mayMigrate bool) { return nil, true }
 	payer, err := client.New(settings)
 	if err != nil {
 		return nil, err

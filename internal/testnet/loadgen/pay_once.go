@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -28,6 +29,28 @@ type paymentCall struct {
 
 	mutex  sync.Mutex
 	signed []Fingerprint
+	// hasReturned makes the signers fail, because the history could not list a later transaction.
+	hasReturned bool
+}
+
+func (c *paymentCall) recordDigest(digest protocol.Hash) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasReturned {
+		return errors.New("the call of PayOnce to which this signer belongs has returned")
+	}
+	if fingerprint := NewFingerprint(digest); !slices.Contains(c.signed, fingerprint) {
+		c.signed = append(c.signed, fingerprint)
+	}
+	return nil
+}
+
+// closeSigners returns everything that the call's signers will ever have signed.
+func (c *paymentCall) closeSigners() []Fingerprint {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasReturned = true
+	return c.signed
 }
 
 type recordingSigner struct {
@@ -37,11 +60,9 @@ type recordingSigner struct {
 
 // SignDigest implements protocol.Signer.
 func (s recordingSigner) SignDigest(digest protocol.Hash) (protocol.Signature, error) {
-	s.call.mutex.Lock()
-	if fingerprint := NewFingerprint(digest); !slices.Contains(s.call.signed, fingerprint) {
-		s.call.signed = append(s.call.signed, fingerprint)
+	if err := s.call.recordDigest(digest); err != nil {
+		return protocol.Signature{}, err
 	}
-	s.call.mutex.Unlock()
 	return s.Sign(digest), nil
 }
 
@@ -86,9 +107,7 @@ func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *Hi
 		result, err := call.payer.PayOnce(ctx, call.payment, call.signers...)
 		record.DoneMs = r.readClockMs()
 		record.setPaymentResult(result, err)
-		call.mutex.Lock()
-		record.Payment.Signed = slices.Clone(call.signed) // The SDK discards any later signature.
-		call.mutex.Unlock()
+		record.Payment.Signed = call.closeSigners()
 		r.Progress.addOutcome(record.Outcome)
 	})
 }

@@ -56,6 +56,13 @@ func TestCallsWithOneIDRunConcurrentlyOnOneMachine(t *testing.T) {
 	require.NotEqual(t, history[0].Payment.ContentsHash, history[2].Payment.ContentsHash)
 }
 
+func TestSignerFailsOnceItsCallHasReturned(t *testing.T) {
+	call := NewSigner(protocol.Hash{}, time.Time{}).preparePayment(nil, Operation{Legs: []Leg{{}}}, &HistoryRecord{})
+	require.Empty(t, call.closeSigners())
+	_, err := call.signers[0].SignDigest(protocol.Hash{1})
+	require.ErrorContains(t, err, "has returned")
+}
+
 func TestUnusablePaymentIDIsReportedWithItsLine(t *testing.T) {
 	for line, expected := range map[string]string{
 		formatPaymentLine(1, ""):                                     "line 3: payment ID",
