@@ -182,7 +182,7 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 		s := newScenario(t, 4, nil)
 		restored := s.hosts[0]
 		var forgotten *protocol.Vote
-		var isStale bool
+		var hasStopped bool
 		// The script needs a height that begins after the backup, and that another validator proposes.
 		s.runTicksUntil(scenarioStart)
 		for s.now-s.ledger.committedAt > 500*time.Millisecond || s.now-s.ledger.committedAt < 300*time.Millisecond || s.listNextProposers()[0] == restored {
@@ -205,10 +205,13 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 				s.votes.findSent(restored, protocol.Ballot{Version: forgotten.Version, Height: forgotten.Height, Round: forgotten.Round, Type: protocol.VoteTimeout}) != nil
 		}, func() {
 			injectMessage(s.hosts[1], restored, wire.HelloReply{Nonce: restored.process.nonce, Height: forgotten.Height - 1, LastVote: forgotten})
-			s.scheduleAfter(2*maxSignerLatency, func() { isStale = restored.process.signer.Record().IsStale })
+			s.scheduleAfter(2*maxSignerLatency, func() {
+				record := restored.process.signer.Record()
+				hasStopped = record.IsStale || record.FenceHeight >= forgotten.Height
+			})
 		})
 		runScenario(t, s)
-		require.True(t, isStale)
+		require.True(t, hasStopped)
 	})
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"runtime"
@@ -28,8 +29,8 @@ const (
 	// These bound the likelihood ratio of judgeShare. An unchanged share is reported as a regression in at
 	// most one run in regressedRatio. A share halfway to 100% is missed in at most one in 16, and 80% far less often.
 	unchangedRatio, regressedRatio = 1.0 / 16, 1e5
-	// A failure that was measured on most seeds counts as fixed after fixedSeedCount seeds without it.
-	fixedSeedCount = 20
+	// A failure that was measured on over a third of the seeds counts as fixed after fixedSeedCount seeds without it.
+	fixedSeedCount = 32
 )
 
 func TestMain(m *testing.M) {
@@ -47,6 +48,16 @@ type knownFailure struct {
 	failingCount, seedCount int
 }
 
+// listKnownFailures also returns the failures under each key that ends in "*" and otherwise is a prefix of testName.
+func listKnownFailures(testName string) (known []knownFailure) {
+	for _, key := range slices.Sorted(maps.Keys(knownFailures)) {
+		if prefix, isPattern := strings.CutSuffix(key, "*"); key == testName || isPattern && strings.HasPrefix(testName, prefix) {
+			known = append(known, knownFailures[key]...)
+		}
+	}
+	return known
+}
+
 type shareVerdict int
 
 const (
@@ -56,10 +67,10 @@ const (
 	shareFixed
 )
 
-// judgeShare compares failingCount of seedCount with the measurement. A failure of most seeds must still occur.
+// judgeShare compares failingCount of seedCount with the measurement. A failure of over a third of the seeds must still occur.
 // For a rarer one, Wald's sequential probability ratio test decides between the measured share and one halfway to 100%.
 func (k knownFailure) judgeShare(failingCount, seedCount int) shareVerdict {
-	if 2*k.failingCount > k.seedCount {
+	if 3*k.failingCount > k.seedCount {
 		switch {
 		case failingCount > 0:
 			return shareUnchanged
@@ -157,7 +168,7 @@ func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
 		runSeedRange(t, *firstSeedFlag, 1, nil, scenario)
 		return
 	}
-	known := knownFailures[t.Name()]
+	known := listKnownFailures(t.Name())
 	failingSeeds, verdicts := make([][]uint64, len(known)), make([]shareVerdict, len(known))
 	var seedCount uint64
 	for count := *seedCountFlag; !t.Failed() && (seedCount == 0 || slices.Contains(verdicts, shareUndecided)); count = addedSeedCount {
@@ -217,9 +228,9 @@ func TestShareVerdictsSeparateChanceFromChange(t *testing.T) {
 		expected                     shareVerdict
 		minPercent                   float64
 	}{
-		{1, 2, shareUnchanged, 100}, {1, 8, shareUnchanged, 99.5}, {10, 25, shareUnchanged, 100}, {20, 50, shareUnchanged, 100},
+		{1, 2, shareUnchanged, 100}, {1, 8, shareUnchanged, 99.5}, {10, 25, shareUnchanged, 100}, {14, 33, shareUnchanged, 100},
 		{24, 45, shareUnchanged, 99.9}, {40, 100, shareUnchanged, 100}, {40, 0, shareFixed, 100},
-		{1, 55, shareRegressed, 93}, {1, 80, shareRegressed, 99.5}, {10, 80, shareRegressed, 99}, {20, 100, shareRegressed, 100},
+		{1, 55, shareRegressed, 93}, {1, 80, shareRegressed, 99.5}, {10, 80, shareRegressed, 99}, {13, 100, shareRegressed, 100},
 	} {
 		failure, r, matchCount := knownFailure{failingCount: test.measuredCount, seedCount: 40}, newRandom(0), 0
 		for range runCount {
