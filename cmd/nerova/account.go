@@ -14,8 +14,8 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	command := &cobra.Command{Use: "account", Short: "Show and replace the keys that sign for an account"}
-	command.AddCommand(newAccountShowCommand(), newSetSignersCommand())
+	command := &cobra.Command{Use: "account", Short: "Show and replace the keys that sign for an account, and migrate it"}
+	command.AddCommand(newAccountShowCommand(), newSetSignersCommand(), newMigrateCommand())
 	return command
 }
 

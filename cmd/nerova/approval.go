@@ -40,6 +40,7 @@ func newApprovalCreateCommand() *cobra.Command {
 	flags.SortFlags = false
 	source := addPaymentSourceFlags(command)
 	flags.StringVar(&source.format.DefaultAsset, "asset", "", "asset `code` or ID of a file without that column")
+	addCreatedAtFlag(command)
 	addFromFlag(command)
 	signerTexts := flags.StringSlice("signer", nil, "public `key` of a signer, as 'nerova key show' prints it; each of them must sign")
 	startText := flags.String("valid-from", "", "earliest `time` of the payment, as a duration from now or in RFC 3339 (default: now)")
@@ -71,6 +72,12 @@ func newApprovalCreateCommand() *cobra.Command {
 		if _, _, err := authorizeOperation(command, ledger, protocol.Transfer{}, terms.Account, terms.Signers); err != nil {
 			return err
 		}
+		terms.Encoding.IsAccountExplicit = flags.Changed(fromFlag)
+		if terms.Encoding.IsRecorded, err = hasPaymentRecords(command, ledger); err != nil {
+			return err
+		} else if err := checkMigrated(command, ledger, terms.Account); err != nil {
+			return err
+		}
 		return createApproval(command, ledger, terms, source, *outputPath)
 	})
 	return command
@@ -88,7 +95,9 @@ func createApproval(command *cobra.Command, ledger *client.Client, terms batch.A
 	rows, err := batch.ReadRows(input, *source.format, terms.Account)
 	if err != nil {
 		return fmt.Errorf("%s is invalid:\n%w", source.path, err)
-	} else if err := checkRecipientStatements(command, ledger, terms.Account, batch.SampleRecipientKeys(rows)); err != nil {
+	} else if err := checkFileSender(command, ledger, terms.Account, func(includesRelease4 bool) map[protocol.Address][]protocol.IdempotencyKey {
+		return batch.SampleRecipientKeys(rows, includesRelease4)
+	}); err != nil {
 		return err
 	} else if err := batch.CheckOpenIDs(command.Context(), ledger, terms.Account, rows); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +27,7 @@ type duplicateReport struct {
 
 var duplicateSummaries = map[client.PaymentStatus]string{
 	client.PaymentPaid:     "paid by an earlier transaction",
-	client.PaymentConflict: "conflict: an earlier transaction with other contents consumed the key",
+	client.PaymentConflict: "conflict: an earlier transaction with other contents or another spelling of the ID consumed the key",
 	client.PaymentConsumed: "consumed: no node in --node shows which transaction consumed the key",
 }
 
@@ -41,6 +42,20 @@ func (r *duplicateReport) writeText(w io.Writer) {
 	}
 }
 
+// consumerLookupTimeout bounds a lookup that only adds details to a proven status.
+const consumerLookupTimeout = 10 * time.Second
+
+// findConsumer returns the transaction that paid id, or nil if it is not paid or no node supplies that transaction.
+func findConsumer(command *cobra.Command, ledger *client.Client, payer protocol.Address, id string, resolution client.Resolution) *client.CommittedTransaction {
+	if resolution.Consumer != nil || (resolution.Status != client.PaymentPaid && resolution.Status != client.PaymentConflict) {
+		return resolution.Consumer
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), consumerLookupTimeout)
+	defer cancel()
+	consumer, _ := ledger.FindPayment(ctx, payer, id) // The record has decided the status.
+	return consumer
+}
+
 // explainFailedComparison reports the outcome as unknown, because exit code 6 could hide a conflict.
 func explainFailedComparison(key protocol.IdempotencyKey, lookupError error) error {
 	err := fmt.Errorf("nothing moved, because an earlier payment has consumed idempotency key %s, and it is unknown whether that one had the same contents; "+
@@ -51,8 +66,8 @@ func explainFailedComparison(key protocol.IdempotencyKey, lookupError error) err
 	return &exitError{code: exitNoAnswer, cause: err}
 }
 
-// reportDuplicate reports a payment with the result key_consumed. If it is paid, --receipt
-// gets the receipt of the transaction that paid.
+// reportDuplicate reports a payment whose ID or key an earlier one has used. If it is paid, --receipt
+// gets the receipt of the transaction that paid, or else its own.
 func reportDuplicate(
 	command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment, resolution client.Resolution,
 ) error {
@@ -66,12 +81,17 @@ func reportDuplicate(
 		}
 	}
 	saved := duplicate
-	if report.WasPaidEarlier {
+	if report.WasPaidEarlier && resolution.Consumer != nil {
 		saved = *resolution.Consumer
 	}
 	saveReceiptOrWarn(command, ledger, saved)
 	printReceipt(command, duplicate.Receipt, contents, report)
-	switch {
+	switch code := duplicate.Receipt.Result.Code; {
+	case code == protocol.ResultPaymentConflict && report.Earlier == nil:
+		return convertResultCode(code, contents.Key)
+	case code == protocol.ResultPaymentConflict && report.Earlier.PaymentID != contents.ID:
+		return &exitError{code: exitConflict, cause: fmt.Errorf("conflict: payment ID %q is not paid, because it was paid with the spelling %q, "+
+			"and IDs that differ only in letter case cannot both be paid", contents.ID, report.Earlier.PaymentID)}
 	case resolution.Status == client.PaymentConflict:
 		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because one with other contents has used its ID")}
 	case !report.WasPaidEarlier:
@@ -80,6 +100,6 @@ func reportDuplicate(
 		return nil
 	default:
 		// The key of a transaction file may not be that of a payment ID.
-		return convertResultCode(protocol.ResultKeyConsumed, contents.Key)
+		return convertResultCode(code, contents.Key)
 	}
 }

@@ -30,7 +30,7 @@ const exitCodeHelp = `Exit codes:
     3  the request was refused; for a transaction, it is proven that it never executes
     4  the transaction is committed with a failure result
     5  no verified answer, or a refusal without proof; a transaction may have executed or may still
-    6  an earlier payment with the same idempotency key succeeded
+    6  an earlier payment with the same payment ID or idempotency key succeeded
     7  the payment ID was paid with other contents
   130  interrupted`
 

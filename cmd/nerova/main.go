@@ -63,7 +63,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(
 		newTransferCommand(), newMintCommand(), newBurnCommand(), newCancelCommand(), newApprovalCommand(), newTransactionCommand(),
-		newBalanceCommand(), newStatementCommand(), newReconcileCommand(), newCreditsCommand(), newReceiptCommand(), newIdempotencyKeyCommand(),
+		newBalanceCommand(), newStatementCommand(), newReconcileCommand(), newCreditsCommand(), newReceiptCommand(), newPaymentCommand(), newIdempotencyKeyCommand(),
 		newKeyCommand(), newAccountCommand(), newGovernanceCommand(),
 		newInitCommand(), newDescriptorCommand(), newGenesisCommand(), newPeerCommand(), newTokenCommand(), newCertificateCommand(),
 		newNodeCommand(), newStatusCommand(), newExplainCommand(), newUpgradeCommand(), newEvidenceCommand(), newFenceCommand(),

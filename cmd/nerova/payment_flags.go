@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -29,16 +30,28 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 	return f
 }
 
+// addPaymentQueryFlags adds the flags that name an existing payment, whose contents are optional.
+func addPaymentQueryFlags(command *cobra.Command, kind protocol.Kind, idUsage string) *paymentFlags {
+	f, flags := &paymentFlags{kind: kind, details: &detailFlags{}}, command.Flags()
+	flags.StringVar(&f.details.paymentID, paymentIDFlag, "", idUsage)
+	flags.String(createdAtFlag, "", "creation `time` with which the payment was made")
+	flags.StringVar(&f.recipient, "to", "", "`address` of the payment's recipient")
+	flags.StringVar(&f.amount, "amount", "", "`decimal` amount of the payment")
+	flags.StringVar(&f.details.reference, "reference", "", "reference `text` of the payment")
+	flags.StringVar(&f.asset, "asset", "", "`code` or ID of the payment's asset; optional if the network has one")
+	return f
+}
+
+func (f *paymentFlags) hasContents(command *cobra.Command) bool {
+	return slices.ContainsFunc([]string{"to", "amount", "reference"}, command.Flags().Changed)
+}
+
 func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 	operations, err := f.listOperations(command, ledger, sender)
 	if err != nil {
 		return nil, err
 	}
-	detailed, err := f.details.attachDetails(command, ledger, operations[0], sender)
-	if transfer, isTransfer := operations[0].(protocol.Transfer); isTransfer && err == nil {
-		err = checkRecipientStatements(command, ledger, sender, map[protocol.Address][]protocol.IdempotencyKey{transfer.To: f.details.listKeys(transfer)})
-	}
-	return detailed, err
+	return f.details.attachDetails(command, ledger, operations[0], sender)
 }
 
 // listOperations returns the payment without its details. For a cancel, whose flags

@@ -13,10 +13,13 @@ import (
 
 // paymentReport is a payment in its assets' codes and decimals.
 type paymentReport struct {
-	Kind      string                  `json:"kind"`
-	Legs      []legReport             `json:"legs"`
-	Reference string                  `json:"reference"`
-	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	Kind          string                  `json:"kind"`
+	Legs          []legReport             `json:"legs"`
+	Reference     string                  `json:"reference"`
+	Key           protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	PaymentID     string                  `json:"payment_id,omitempty"`
+	CreatedMs     uint64                  `json:"created_ms,omitempty"`
+	MessageDigest protocol.Hash           `json:"message_digest,omitzero"`
 	controlReport
 }
 
@@ -25,6 +28,13 @@ type controlReport struct {
 	Account     protocol.Address   `json:"account,omitzero"`
 	NewSigners  *signerSetReport   `json:"new_signers,omitempty"`
 	Restriction *restrictionReport `json:"restriction,omitempty"`
+	Migration   *migrationReport   `json:"migration,omitempty"`
+}
+
+type migrationReport struct {
+	IsPartial bool `json:"is_partial"`
+	// ClosedKeys has the idempotency key of each payment ID that release 4 has paid.
+	ClosedKeys []protocol.IdempotencyKey `json:"closed_keys"`
 }
 
 type restrictionReport struct {
@@ -53,6 +63,13 @@ type legReport struct {
 // describePayment leaves the Asset and Amount of a leg empty unless assets defines its asset.
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
 	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
+	report.PaymentID, report.CreatedMs, report.MessageDigest = decoded.ID, decoded.CreatedMs, decoded.MessageDigest
+	if migration := decoded.Migration; migration != nil {
+		report.Migration = &migrationReport{IsPartial: migration.IsPartial, ClosedKeys: []protocol.IdempotencyKey{}}
+		for _, series := range migration.PaidSeries {
+			report.Migration.ClosedKeys = append(report.Migration.ClosedKeys, protocol.IdempotencyKey{Series: series})
+		}
+	}
 	if decoded.NewSigners != nil {
 		report.NewSigners = new(describeSignerSet(*decoded.NewSigners))
 	}
@@ -91,10 +108,23 @@ func (r paymentReport) writeText(w io.Writer) {
 		// Unquoted, a line break in the reference could forge an "Amount:" line.
 		fmt.Fprintf(w, "Reference:\t%q\n", r.Reference)
 	}
-	if !r.Key.IsZero() {
-		fmt.Fprintf(w, "Idempotency key:\t%s\n", r.Key)
+	writePaymentName(w, r.PaymentID, r.Key)
+	if r.CreatedMs != 0 {
+		fmt.Fprintf(w, "Created:\t%s\n", formatUnixMs(r.CreatedMs))
+	}
+	if r.MessageDigest != (protocol.Hash{}) {
+		fmt.Fprintf(w, "Message digest:\t%s\n", r.MessageDigest)
 	}
 	r.controlReport.writeText(w)
+}
+
+func writePaymentName(w io.Writer, id string, key protocol.IdempotencyKey) {
+	if id != "" {
+		fmt.Fprintf(w, "Payment ID:\t%s\n", id)
+	}
+	if !key.IsZero() {
+		fmt.Fprintf(w, "Idempotency key:\t%s\n", key)
+	}
 }
 
 func (r controlReport) writeText(w io.Writer) {
@@ -103,6 +133,9 @@ func (r controlReport) writeText(w io.Writer) {
 	}
 	if r.Restriction != nil {
 		r.Restriction.writeText(w)
+	}
+	if r.Migration != nil {
+		fmt.Fprintf(w, "Closes:\t%d payment IDs of release 4\nCompletes the migration:\t%t\n", len(r.Migration.ClosedKeys), !r.Migration.IsPartial)
 	}
 	if r.NewSigners != nil {
 		r.NewSigners.writeText(w, "New signers")
@@ -151,6 +184,8 @@ func (r outcomeReport) writeText(w io.Writer) {
 	explanation := ""
 	if r.ResultCode == protocol.ResultKeyConsumed.String() {
 		explanation = " (an earlier payment with this idempotency key succeeded)"
+	} else if r.ResultCode == protocol.ResultAlreadyPaid.String() {
+		explanation = " (an earlier payment with this ID and these contents succeeded)"
 	}
 	fmt.Fprintf(w, "Result:\t%s%s\nTransaction:\t%s\n", r.ResultCode, explanation, r.ID)
 	fmt.Fprintf(w, "Block:\theight %d, index %d, %s\n", r.Height, r.Index, formatUnixMs(r.TimeMs))

@@ -82,7 +82,7 @@ func printReceipts(
 		if err := printCommitted(command, output, committed, assets); err != nil {
 			return err
 		}
-		if receiptCount++; committed.Receipt.Result.Code == protocol.ResultKeyConsumed {
+		if receiptCount++; committed.Receipt.Result.Code == protocol.ResultKeyConsumed || committed.Receipt.Result.Code == protocol.ResultAlreadyPaid {
 			consumedCount++
 		} else if committed.Receipt.Result.Code != protocol.ResultSucceeded {
 			failedCount++

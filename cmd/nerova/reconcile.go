@@ -3,14 +3,13 @@ package main
 import (
 	"fmt"
 	"io"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/reconciliation"
+	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
@@ -68,13 +67,11 @@ func parseTimeMs(flag *pflag.Flag) (uint64, error) {
 	if !flag.Changed {
 		return 0, nil
 	}
-	text := flag.Value.String()
-	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04Z07:00"} {
-		if parsed, err := time.Parse(layout, strings.ToUpper(strings.Replace(text, " ", "T", 1))); err == nil && parsed.UnixMilli() > 0 {
-			return uint64(parsed.UnixMilli()), nil
-		}
+	timeMs, err := csvfile.ParseTimeMs(flag.Value.String())
+	if err != nil {
+		return 0, newUsageError("--%s is %q, %w", flag.Name, flag.Value, err)
 	}
-	return 0, newUsageError("--%s is %q, expected a date after 1970 such as 2027-01-08, or a time with a zone such as 2027-01-08T17:00:00+01:00", flag.Name, text)
+	return timeMs, nil
 }
 
 func saveBalanceProof(command *cobra.Command, account reconciliation.Account) error {

@@ -10,6 +10,7 @@ import (
 // paymentFlagNames lists the flags that decide what is paid, or whether it was paid before.
 var paymentFlagNames = []string{
 	fromFlag, "to", "amount", "asset", "reference", paymentIDFlag, idempotencyKeyFlag, transactionFlag, "file", "id-column", "decimal-separator", "expect-rows",
+	createdAtFlag, release4IDsFlag, "payer",
 }
 
 // singleValue rejects a second, different value, of which pflag would keep the last.

@@ -12,6 +12,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	paymentrecord "nerova.example/ledger/protocol/record"
 )
 
 // getSharedAccountsDirectory has a file for each other account for which signer has acted on this
@@ -68,7 +69,7 @@ func hasNonMemberRecord(path string) bool {
 func checkImplicitSender(command *cobra.Command, ledger *client.Client, signer protocol.PublicKey) error {
 	var records []os.DirEntry
 	directory, err := getSharedAccountsDirectory(ledger.GetGenesisHash(), signer)
-	if err == nil && slices.ContainsFunc([]string{paymentIDFlag, idempotencyKeyFlag, "file"}, command.Flags().Changed) {
+	if err == nil && slices.ContainsFunc([]string{paymentIDFlag, idempotencyKeyFlag, "file", release4IDsFlag}, command.Flags().Changed) {
 		records, _ = os.ReadDir(directory) // The directory exists only if it has a record.
 	}
 	for _, record := range records {
@@ -79,6 +80,22 @@ func checkImplicitSender(command *cobra.Command, ledger *client.Client, signer p
 	}
 	return nil
 }
+
+// checkDelegateFlag is checkImplicitSender with the ledger's own record, which exists from protocol version 6 on.
+func checkDelegateFlag(command *cobra.Command, ledger *client.Client, sender protocol.Address) error {
+	if command.Flags().Changed(fromFlag) {
+		return nil
+	}
+	flags, err := ledger.GetAccountFlags(command.Context(), sender)
+	if err != nil {
+		return fmt.Errorf("read whether the key has signed for another account, which --%s avoids: %w", fromFlag, err)
+	} else if flags&paymentrecord.FlagDelegate != 0 {
+		return newMissingSenderError(delegateReason, sender)
+	}
+	return nil
+}
+
+const delegateReason = "this key has signed for another account"
 
 // checkRecipientStatements is checkImplicitSender for a machine without a record. It rejects a command
 // without --from if another account of the key of sender has made one of its payments.

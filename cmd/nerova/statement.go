@@ -35,6 +35,7 @@ func newStatementCommand() *cobra.Command {
 	from := command.Flags().String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
 	command.Flags().Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: the latest)")
 	command.Flags().StringVar(&query.Reference, "reference", "", "list only the transactions whose reference is exactly this `text`")
+	command.Flags().StringVar(&query.PaymentID, paymentIDFlag, "", "list only the transactions with this payment `ID`; needs protocol version 6")
 	limit := command.Flags().Int("limit", 100, "maximum `count` of transactions")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {

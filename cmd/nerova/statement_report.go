@@ -31,6 +31,11 @@ type statementEntryReport struct {
 	Note           string                  `json:"note,omitempty"`
 }
 
+var duplicateNotes = map[protocol.ResultCode]string{
+	protocol.ResultKeyConsumed: "duplicate: an earlier payment with this key succeeded",
+	protocol.ResultAlreadyPaid: "duplicate: an earlier payment with this ID and these contents succeeded",
+}
+
 func formatPosition(position client.Position) string {
 	return fmt.Sprintf("%d:%d", position.Height, position.Index)
 }
@@ -48,17 +53,14 @@ func (r *statementReport) addPage(page *client.StatementPage, assets map[protoco
 		described := describePayment(entry.Payment, assets)
 		report := statementEntryReport{committedReport: committedReport{describeOutcome(entry.Receipt), described}, IdempotencyKey: entry.Payment.Key}
 		if code := entry.Receipt.Result.Code; code != protocol.ResultSucceeded {
-			report.AttemptedLegs, report.Legs, report.Note = report.Legs, []legReport{}, "failed and moved nothing"
-			if code == protocol.ResultKeyConsumed {
-				report.Note = "duplicate: an earlier payment with this key succeeded"
-			}
+			report.AttemptedLegs, report.Legs, report.Note = report.Legs, []legReport{}, cmp.Or(duplicateNotes[code], "failed and moved nothing")
 		}
 		r.Entries = append(r.Entries, report)
 	}
 }
 
 func (r *statementReport) writeText(w io.Writer) {
-	fmt.Fprintln(w, "TIME\tPOSITION\tOPERATION\tRESULT\tAMOUNT\tCOUNTERPARTY\tREFERENCE\tKEY\tNOTE")
+	fmt.Fprintln(w, "TIME\tPOSITION\tOPERATION\tRESULT\tAMOUNT\tCOUNTERPARTY\tREFERENCE\tPAYMENT ID OR KEY\tNOTE")
 	for _, entry := range r.Entries {
 		for _, leg := range entry.Legs {
 			r.writeLine(w, entry, "-"+leg.Amount+" "+leg.Asset, leg.From, leg.To)
@@ -89,7 +91,9 @@ func (r *statementReport) writeLine(w io.Writer, entry statementEntryReport, amo
 	if entry.Reference != "" {
 		reference = strconv.Quote(entry.Reference)
 	}
-	if !entry.IdempotencyKey.IsZero() {
+	if entry.PaymentID != "" {
+		key = strconv.Quote(entry.PaymentID)
+	} else if !entry.IdempotencyKey.IsZero() {
 		key = entry.IdempotencyKey.String()
 	}
 	fmt.Fprintf(w, "%s\t%d:%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",

@@ -26,6 +26,10 @@ func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []str
 	if err != nil {
 		return err
 	}
+	return submitOperation(command, ledger, sender, operation, signers)
+}
+
+func submitOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address, operation protocol.Operation, signers []protocol.Signer) error {
 	transaction, err := ledger.SignFor(sender, operation, signers...)
 	if err != nil {
 		return err
@@ -57,7 +61,11 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 		return explainMissingReceipt(transaction.ID(), contents.Key, err)
 	}
 	committed := client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}
-	if receipt.Result.Code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 {
+	if code := receipt.Result.Code; code == protocol.ResultAlreadyPaid || code == protocol.ResultPaymentConflict {
+		resolution := client.Resolution{Status: client.ClassifyReceipt(code, false)}
+		resolution.Consumer = findConsumer(command, ledger, contents.Account, contents.ID, resolution)
+		return reportDuplicate(command, ledger, committed, contents, resolution)
+	} else if code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 {
 		resolution, err := ledger.ResolveTransaction(command.Context(), committed.Body)
 		if err != nil {
 			return explainFailedComparison(contents.Key, err)
@@ -93,6 +101,7 @@ func explainMissingReceipt(id protocol.TransactionID, key protocol.IdempotencyKe
 // submissionReport is the result of a command that commits one transaction.
 type submissionReport struct {
 	outcomeReport
+	PaymentID  string                  `json:"payment_id,omitempty"`
 	Key        protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 	KeyAccount protocol.Address        `json:"idempotency_key_account,omitzero"`
 	controlReport
@@ -105,7 +114,7 @@ type submissionReport struct {
 func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents payment.Payment, duplicate *duplicateReport) {
 	result := submissionReport{outcomeReport: describeOutcome(receipt), duplicateReport: duplicate, Receipt: codec.Encode(receipt)}
 	if !contents.Key.IsZero() {
-		result.Key, result.KeyAccount = contents.Key, contents.Account
+		result.PaymentID, result.Key, result.KeyAccount = contents.ID, contents.Key, contents.Account
 	}
 	if contents.NewSigners != nil {
 		result.controlReport = describePayment(contents, nil).controlReport
@@ -115,9 +124,8 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 		if duplicate != nil {
 			duplicate.writeText(w)
 		}
-		if result.outcomeReport.writeText(w); !result.Key.IsZero() {
-			fmt.Fprintf(w, "Idempotency key:\t%s\n", result.Key)
-		}
+		result.outcomeReport.writeText(w)
+		writePaymentName(w, contents.ID, contents.Key)
 		result.controlReport.writeText(w)
 		if contents.Kind == "cancel" {
 			fmt.Fprintln(w, "Not stopped:\ta settlement whose key belongs to another of its payers; 'nerova cancel --transaction' checks that")
@@ -131,6 +139,9 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 
 func reportReceipt(command *cobra.Command, receipt *protocol.Receipt, contents payment.Payment) error {
 	printReceipt(command, receipt, contents, nil)
+	if receipt.Result.Code == protocol.ResultAccountRequired && !contents.Key.IsZero() {
+		return newMissingSenderError(delegateReason, contents.Account)
+	}
 	return convertResultCode(receipt.Result.Code, contents.Key)
 }
 
@@ -141,10 +152,24 @@ func convertResultCode(code protocol.ResultCode, key protocol.IdempotencyKey) er
 		return nil
 	case code == protocol.ResultKeyConsumed:
 		return &exitError{code: exitKeyConsumed, cause: errors.New("an earlier payment with this idempotency key succeeded: do not pay it under another key")}
+	case code == protocol.ResultAlreadyPaid:
+		return &exitError{code: exitKeyConsumed, cause: errors.New("an earlier payment with this ID and these contents succeeded: do not pay it under another ID")}
+	case code == protocol.ResultPaymentConflict:
+		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because its ID was paid with other contents or another letter case")}
+	case code == protocol.ResultTooOld:
+		return &exitError{code: exitNoAnswer, cause: errors.New("too_old: nothing moved, and the ledger no longer knows whether this ID was paid: " +
+			"see 'nerova statement' before you pay it without its creation time or under another ID")}
+	case code == protocol.ResultTooNew:
+		return &exitError{code: exitTransactionFailed, cause: errors.New("transaction failed: too_new: its creation time is more than five minutes after the block time")}
+	case code == protocol.ResultNotMigrated:
+		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %w", code, errNotMigrated)}
+	case code == protocol.ResultMigrated:
+		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: its account now accepts only payment records; "+
+			"repeat the command, or create and sign the transaction file again, with the same payment ID or idempotency key", code)}
 	case key.IsZero() || code == protocol.ResultKeyCanceled:
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s", code)}
 	default:
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf(
-			"transaction failed: %s; it left its idempotency key open for other transactions, until 'nerova cancel' closes it", code)}
+			"transaction failed: %s; it left its payment ID or idempotency key open for other transactions, until 'nerova cancel' closes it", code)}
 	}
 }

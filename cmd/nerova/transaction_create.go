@@ -18,7 +18,7 @@ func newTransactionCreateCommand() *cobra.Command {
 		newPaymentDraftCommand(protocol.KindTransfer, "transfer", " --to nrv5c1e..."),
 		newPaymentDraftCommand(protocol.KindMint, "mint", " --to nrv5c1e..."),
 		newPaymentDraftCommand(protocol.KindBurn, "burn", ""),
-		newSettlementDraftCommand(), newCancelDraftCommand(), newSetSignersDraftCommand(),
+		newSettlementDraftCommand(), newCancelDraftCommand(), newSetSignersDraftCommand(), newMigrateDraftCommand(),
 	)
 	for _, description := range issuerCommands {
 		command.AddCommand(description.newDraftCommand())
@@ -136,6 +136,9 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	if err != nil {
 		return err
 	}
+	if err := checkRecordedDraft(command, ledger, draft); err != nil {
+		return err
+	}
 	contents, err := draft.Encode()
 	if err != nil {
 		return err
@@ -144,6 +147,24 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 		return err
 	}
 	return printDraft(command, draft)
+}
+
+// checkRecordedDraft finds the failures that depend only on the accounts, before anybody signs.
+func checkRecordedDraft(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
+	contents := draft.Payment
+	if !contents.HasRecordFormat {
+		return nil
+	} else if contents.ID != "" {
+		if err := checkMigrated(command, ledger, contents.ListAuthorizingAccounts()...); err != nil {
+			return err
+		}
+	}
+	if contents.Kind == "settlement" {
+		return nil
+	} else if err := checkDelegateFlag(command, ledger, contents.Account); err != nil || contents.Kind != "transfer" {
+		return err
+	}
+	return checkRecipientStatements(command, ledger, contents.Account, map[protocol.Address][]protocol.IdempotencyKey{*contents.Legs[0].To: {contents.Key}})
 }
 
 func parseFutureTime(flagName, text string, now time.Time) (timeMs uint64, err error) {

@@ -35,7 +35,7 @@ func checkExpectedKey(command *cobra.Command, draft *offline.Draft) (err error) 
 
 // restoreRelease4Cancels gives a file that an earlier build created or signed the cancels of --payment-id.
 func restoreRelease4Cancels(command *cobra.Command, draft *offline.Draft) error {
-	if flag := command.Flag(paymentIDFlag); flag.Changed {
+	if flag := command.Flag(paymentIDFlag); flag.Changed && !draft.Payment.HasRecordFormat {
 		return draft.RestoreRelease4Cancels(flag.Value.String())
 	}
 	return nil

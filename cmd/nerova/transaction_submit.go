@@ -12,7 +12,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -37,7 +36,13 @@ func newTransactionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkDraftKey(command, ledger, draft); err != nil {
+		if draft.Payment.HasRecordFormat {
+			if err := checkExpectedKey(command, draft); err != nil {
+				return err
+			} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
+				return err
+			}
+		} else if err := checkDraftKey(command, ledger, draft); err != nil {
 			return err
 		} else if err := restoreRelease4Cancels(command, draft); err != nil {
 			return err
@@ -57,36 +62,6 @@ func newTransactionSubmitCommand() *cobra.Command {
 	return command
 }
 
-// checkRelatedKeys rejects draft if its payment is closed under a key that the ledger does not check.
-func checkRelatedKeys(command *cobra.Command, network networkFlags, ledger *client.Client, draft *offline.Draft) error {
-	checkKeys := func(ledger *client.Client) error {
-		if err := checkOtherPayers(command, ledger, draft); err != nil {
-			return err
-		}
-		return checkRelease4Key(command.Context(), ledger, draft)
-	}
-	checkError := checkKeys(ledger)
-	if errors.Is(checkError, trie.ErrInvalidProof) && !network.trustsNodeState {
-		// A limited token gets no proofs. Its values can permit the submission, but are never reported as the outcome.
-		network.trustsNodeState = true
-		if trustingLedger, err := network.openClient(); err == nil {
-			defer trustingLedger.Close()
-			if checkKeys(trustingLedger) == nil {
-				return nil
-			}
-		}
-	}
-	if errors.Is(checkError, client.ErrOutcomeUnknown) {
-		// A committed transaction cannot pay again, and nodes serve its receipt without a quorum.
-		ctx, cancel := context.WithTimeout(command.Context(), commandRetryTimeout)
-		defer cancel()
-		if _, err := ledger.WaitForReceipt(ctx, draft.Body.ComputeID()); err == nil {
-			return nil
-		}
-	}
-	return checkError
-}
-
 // describeUnreadableKey adds the key and the remedy to err, the error of a read of its status.
 func describeUnreadableKey(account protocol.Address, key protocol.IdempotencyKey, err error) error {
 	remedy := "a listed node must serve that account"
@@ -96,26 +71,6 @@ func describeUnreadableKey(account protocol.Address, key protocol.IdempotencyKey
 		remedy = "a limited token needs --trust-node-state"
 	}
 	return fmt.Errorf("cannot check whether account %s has paid with idempotency key %s (%s): %w", account, key, remedy, err)
-}
-
-// explainFailedKeyRead reports the outcome of draft as unknown. It hides a refusal in err, which would pass for that of draft.
-func explainFailedKeyRead(draft *offline.Draft, err error) error {
-	if !errors.Is(err, trie.ErrInvalidProof) {
-		err = errors.New(err.Error())
-	}
-	return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err))
-}
-
-// checkDraftKey accepts a draft of release 4 whose key is consumed, because it can only report that
-// payment. A canceled key says nothing: it is also canceled after the ID is paid under its current key.
-func checkDraftKey(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
-	derivationError := checkExpectedKey(command, draft)
-	if derivationError == nil || command.Flags().Changed(paymentIDFlag) || command.Flags().Changed(idempotencyKeyFlag) {
-		return derivationError
-	} else if status, err := ledger.GetKeyStatus(command.Context(), draft.Payment.Account, draft.Payment.Key); err != nil || status.Status != keyed.StatusConsumed {
-		return derivationError
-	}
-	return nil
 }
 
 func waitForValidity(command *cobra.Command, ledger *client.Client, draft *offline.Draft, shouldWait bool) error {

@@ -16,8 +16,8 @@ func newTransferCommand() *cobra.Command {
 		Use:   "transfer --key FILE (--to ADDRESS --amount AMOUNT | --file CSV)",
 		Short: "Pay one recipient or a CSV file, and verify the receipts",
 		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
-			"The columns are payment_id, to, amount, and optionally asset and reference. Every\n" +
-			"row is validated before any is sent. The account pays each ID once, however the\n" +
+			"The columns are payment_id, to, amount, and optionally asset, reference and created_at.\n" +
+			"Every row is validated before any is sent. The account pays each ID once, however the\n" +
 			"file is copied, split, merged or edited. Files need protocol version 4.",
 		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
 			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +

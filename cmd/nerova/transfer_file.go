@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/payments/batch"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
 )
 
 // paymentSource is a payment file and the way to read it.
@@ -27,9 +29,11 @@ func addPaymentSourceFlags(command *cobra.Command) *paymentSource {
 	return source
 }
 
-// openFile also adds the network's assets to format.
+// openFile also adds the network's assets and --created-at to format.
 func (s *paymentSource) openFile(command *cobra.Command, ledger *client.Client) (input *os.File, err error) {
-	if input, err = os.Open(s.path); err != nil {
+	if s.format.DefaultCreatedMs, err = parseTimeMs(command.Flag(createdAtFlag)); err != nil {
+		return nil, err
+	} else if input, err = os.Open(s.path); err != nil {
 		return nil, err
 	}
 	if s.format.Assets, err = fetchAssets(command, ledger); err != nil {
@@ -60,6 +64,7 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client, keyFiles []string, defaultAsset string) (err error) {
 	options := f.options
 	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, f.stateDirectory)
+	options.IsAccountExplicit = command.Flags().Changed(fromFlag)
 	options.ReportProgress = func(message string) { printNotice(command, message) }
 	if directory, err := os.UserConfigDir(); err == nil {
 		options.ClaimDirectory = filepath.Join(directory, "nerova", "approval-claims")
@@ -84,7 +89,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	}
 	defer payments.Close()
 	if options.Approval == nil {
-		if err := checkRecipientStatements(command, ledger, options.Account, payments.SampleRecipientKeys()); err != nil {
+		if err := checkFileSender(command, ledger, options.Account, payments.SampleRecipientKeys); err != nil {
 			return err
 		}
 	}
@@ -92,6 +97,9 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		if err := payments.CloseRelease4Keys(command.Context()); err != nil {
 			printWarning(command, err.Error())
 		}
+	}
+	if errors.Is(err, client.ErrNotMigrated) {
+		err = fmt.Errorf("the open rows were not sent: account %s: %w", options.Account, errNotMigrated)
 	}
 	report := paymentFileReport{Account: options.Account, Summary: payments.Summarize()}
 	switch outputs := payments.GetOutputs(); {
@@ -109,4 +117,21 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		printWarning(command, "the summary was not printed: "+printErr.Error())
 	}
 	return report.addClosedRows(err, payments.CheckConflicts())
+}
+
+// checkFileSender rejects a file without --from if the key of sender has acted for another account.
+func checkFileSender(
+	command *cobra.Command, ledger *client.Client, sender protocol.Address, sampleKeys func(includesRelease4 bool) map[protocol.Address][]protocol.IdempotencyKey,
+) error {
+	if command.Flags().Changed(fromFlag) {
+		return nil
+	}
+	hasRecords, err := hasPaymentRecords(command, ledger)
+	if err == nil && hasRecords {
+		err = checkDelegateFlag(command, ledger, sender)
+	}
+	if err != nil {
+		return err
+	}
+	return checkRecipientStatements(command, ledger, sender, sampleKeys(!hasRecords))
 }

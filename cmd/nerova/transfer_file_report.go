@@ -46,6 +46,10 @@ func (r paymentFileReport) addClosedRows(err, conflicts error) error {
 		// The first exit code counts, and a conflict needs attention before a failed row.
 		err = errors.Join(&exitError{code: exitConflict, cause: conflicts}, err)
 	}
+	if r.TooOldCount > 0 {
+		err = errors.Join(err, &exitError{code: exitNoAnswer, cause: fmt.Errorf("%d rows are too_old: the ledger no longer knows whether their IDs were paid; "+
+			"see 'nerova statement' before you pay them without their creation times", r.TooOldCount)})
+	}
 	var consumed error
 	if r.PaidEarlierCount > 0 {
 		consumed = fmt.Errorf("%d rows are paid_earlier: another file or command paid their IDs; if one is a further payment, give it a new ID", r.PaidEarlierCount)
@@ -90,6 +94,7 @@ func (r paymentFileReport) writeText(w io.Writer) {
 	writeField("Conflicts", r.ConflictCount)
 	writeField("Consumed", r.ConsumedCount)
 	writeField("Canceled", r.CanceledCount)
+	writeField("Too old", r.TooOldCount)
 	writeField("Failed", r.FailedCount)
 	writeField("Unknown", r.UnknownCount)
 	writeField("Not sent", r.NotSentCount)

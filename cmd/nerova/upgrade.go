@@ -9,6 +9,8 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/ledger/release"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -48,6 +50,10 @@ func writeUpgradeStatus(w io.Writer, status *nerovav1.GetUpgradeStatusResponse) 
 		fmt.Fprintln(w, "Activation:\tnot scheduled")
 	} else {
 		fmt.Fprintf(w, "Activation:\tafter height %d, about %s\n", status.GetScheduledHeight(), formatUnixMs(status.GetEstimatedTimeMs()))
+	}
+	if protocol.Version(status.GetNextVersion()) == record.Version {
+		fmt.Fprintln(w, "Before activation:\tupgrade every client that reads blocks or statements, such as 'nerova credits': release 5 stops at the first transaction of a new format")
+		fmt.Fprintln(w, "After activation:\tan account needs 'nerova account migrate' before release 6 pays its payment IDs")
 	}
 	fmt.Fprintln(w, "\nOPERATOR\tREADY VALIDATORS\tREADY POWER\tPOWER WITH ANOTHER DIGEST")
 	for _, operator := range status.GetOperators() {

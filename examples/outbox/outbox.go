@@ -112,6 +112,8 @@ func (o *outbox) advanceRecord(ctx context.Context, r *record) error {
 		return o.commitStep(r, r.Status)
 	case receipt.Result.Code == protocol.ResultKeyConsumed:
 		return o.closeRecord(r, keyed.StatusConsumed)
+	case receipt.Result.Code == protocol.ResultMigrated:
+		return o.signRecord(ctx, r) // The transaction was stored before protocol version 6.
 	default:
 		return o.cancelRecord(ctx, r, receipt.Result.Code.String())
 	}
@@ -131,7 +133,11 @@ func (o *outbox) submitTransaction(ctx context.Context, transaction *protocol.Tr
 }
 
 func (o *outbox) signRecord(ctx context.Context, r *record) error {
-	operation := keyed.Transfer{Transfer: r.Transfer, Details: keyed.Details{Key: r.Key, Reference: r.ID}}
+	// The formats of all protocol versions consume the same key, and a numbered key needs no migration.
+	operation, err := o.ledger.AttachKey(ctx, o.signer.PublicKey().Address(), r.Transfer, r.Key, r.ID)
+	if err != nil {
+		return err
+	}
 	expiryMs := uint64(o.ledger.EstimateBlockTime(ctx).Add(o.validity).UnixMilli())
 	transaction, err := protocol.NewBody(o.ledger.GetGenesisHash(), expiryMs, rand.Uint64(), operation, o.signer.PublicKey()).Sign(o.signer)
 	if err != nil {
@@ -166,7 +172,7 @@ func (o *outbox) resolveByKey(ctx context.Context, r *record, expiryMs uint64, c
 // cancelRecord makes a failure final. Until then, a copy that a restored database
 // does not know of could succeed.
 func (o *outbox) cancelRecord(ctx context.Context, r *record, failure string) error {
-	status, err := o.ledger.CancelKey(ctx, keyed.Cancel{Key: r.Key, Asset: r.Transfer.Asset}, o.signer)
+	status, err := o.ledger.CancelKeyFor(ctx, r.Payer.Account, keyed.Cancel{Key: r.Key, Asset: r.Transfer.Asset}, o.signer)
 	if err != nil {
 		return fmt.Errorf("cancel after %s: %w", failure, err)
 	}

@@ -29,17 +29,19 @@ func TestApprovalRefusesAnIDWithALocalMonthOnlyIfItIsOpen(t *testing.T) {
 
 func TestOneApprovalInTwoHomeDirectoriesReportsEachRowOnce(t *testing.T) {
 	t.Parallel()
-	p, recipient := startKeyedPayer(t), protocol.Address{1}
-	file := writeLines(t, "payment_id,to,asset,amount", "a,"+recipient.String()+",EUR,1.00", "b,"+recipient.String()+",EUR,2.00")
-	output := p.requireExitCode(0, fmt.Sprintf(`nerova approval create --file %s --signer %s --output approval --expires 10m > /dev/null
+	runOnBothMechanisms(t, func(t *testing.T, p *payer) {
+		recipient := protocol.Address{1}
+		file := writeLines(t, "payment_id,to,asset,amount", "a,"+recipient.String()+",EUR,1.00", "b,"+recipient.String()+",EUR,2.00")
+		output := p.requireExitCode(0, fmt.Sprintf(`nerova approval create --file %s --signer %s --output approval --expires 10m > /dev/null
 		nerova approval sign approval --key treasury.key > /dev/null
 		for name in first second; do
 			mkdir $name; cp %[1]s $name/payments.csv
 			HOME=$PWD/$name nerova transfer --file $name/payments.csv --approval approval --json > $name/summary &
 		done
 		wait; cat */summary */payments.results.csv`, file, loadgen.DeriveKey(0).PublicKey()))
-	require.Equal(t, 4, strings.Count(output, ",paid"), output)
-	require.LessOrEqual(t, strings.Count(output, ",paid,"), 2, output)
-	require.Contains(t, output, `"newly_paid_count": 0`)
-	require.Equal(t, "300", p.getUnits(recipient, 0))
+		require.Equal(t, 4, strings.Count(output, ",paid"), output)
+		require.LessOrEqual(t, strings.Count(output, ",paid,"), 2, output)
+		require.Contains(t, output, `"newly_paid_count": 0`)
+		require.Equal(t, "300", p.getUnits(recipient, 0))
+	})
 }

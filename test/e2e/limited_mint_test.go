@@ -15,8 +15,14 @@ import (
 func TestRepeatedMintIsPaidUnderALimitedToken(t *testing.T) {
 	t.Parallel()
 	_, founders := foundConsortium(t, 1, latestRelease)
-	node, key, directory := founders[0], loadgen.DeriveKey(0), t.TempDir()
-	node.restartWithStatements(latestRelease, "voting")
+	founders[0].restartWithStatements(latestRelease, "voting")
+	for _, node := range []*member{foundKeyedConsortium(t), founders[0]} {
+		requireRepeatedMintIsPaid(t, node)
+	}
+}
+
+func requireRepeatedMintIsPaid(t *testing.T, node *member) {
+	key, directory := loadgen.DeriveKey(0), t.TempDir()
 	tokenPath, keyPath := filepath.Join(directory, "token"), filepath.Join(directory, "key")
 	require.NoError(t, keyfile.Create(keyPath, key))
 	listed, unlisted := protocol.Address{1}.String(), protocol.Address{2}.String()

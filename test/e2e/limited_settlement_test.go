@@ -14,10 +14,16 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// foundKeyedConsortium returns a validator of the latest release. The other stays on release 5, and so does the protocol version.
+func foundKeyedConsortium(t *testing.T) *member {
+	_, founders := foundConsortium(t, 2, 5)
+	founders[0].restartWithStatements(latestRelease, "voting")
+	return founders[0]
+}
+
 func TestUnreadableKeyOfAnotherPayerLeavesTheOutcomeUnknown(t *testing.T) {
 	t.Parallel()
-	_, founders := foundConsortium(t, 1, latestRelease)
-	node, directory, owner, other := founders[0], t.TempDir(), loadgen.DeriveKey(0), loadgen.DeriveKey(1)
+	node, directory, owner, other := foundKeyedConsortium(t), t.TempDir(), loadgen.DeriveKey(0), loadgen.DeriveKey(1)
 	if owner.PublicKey().Address().String() > other.PublicKey().Address().String() {
 		owner, other = other, owner
 	}

@@ -41,12 +41,12 @@ func buildOldClients(t *testing.T, release int) string {
 	return source
 }
 
-// payRepeatedly has the latest CLI pay recipient in most blocks until the test ends, the
+// payRepeatedly has release 5, whose payment IDs have the formats of version 4, pay recipient in most blocks until the test ends, the
 // first time before it returns. flags may use $INDEX, the number of earlier payments.
 func (p *payer) payRepeatedly(recipient protocol.Address, flags string) {
 	require.NoError(p.t, keyfile.Create(p.getPath("background.key"), loadgen.DeriveKey(1)))
 	formatCommand := func(index int) string {
-		return fmt.Sprintf("INDEX=%d; exec %s transfer --key background.key --asset EUR --amount 0.01 --to %s %s", index, getReleasePath(latestRelease), recipient, flags)
+		return fmt.Sprintf("INDEX=%d; exec %s transfer --key background.key --asset EUR --amount 0.01 --to %s %s", index, getReleasePath(5), recipient, flags)
 	}
 	p.requireExitCode(0, formatCommand(0))
 	ended := make(chan error)

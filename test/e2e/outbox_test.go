@@ -97,8 +97,12 @@ func (o *outboxRun) requireEachPaidOnce(paymentCount int) {
 
 func TestOutboxPaysExactlyOnceThroughCrashesExpiryAndRestore(t *testing.T) {
 	t.Parallel()
-	network, connection := startNetwork(t, newFastScenario(2, latestRelease))
-	o, paymentCount := buildOutbox(t, network, connection), 0
+	runOnBothMechanisms(t, requireOutboxPaysExactlyOnce)
+}
+
+func requireOutboxPaysExactlyOnce(t *testing.T, p *payer) {
+	connection := p.ledger
+	o, paymentCount := buildOutbox(t, p.network, connection), 0
 	addPayment := func() string {
 		paymentCount++
 		return formatOutboxPayment(paymentCount - 1)
@@ -135,6 +139,22 @@ func TestOutboxPaysExactlyOnceThroughCrashesExpiryAndRestore(t *testing.T) {
 	o.requireEachPaidOnce(paymentCount)
 }
 
+func TestOutboxFinishesItsStoredTransactionAfterAMigration(t *testing.T) {
+	t.Parallel()
+	p := startKeyedPayer(t)
+	o := buildOutbox(t, p.network, p.ledger)
+	o.runOutbox(formatOutboxPayment(0), "stored")
+	stored := o.readLastTransaction()
+	p.activateRecords()
+	p.requireExitCode(0, "nerova account migrate --key treasury.key")
+	o.runOutbox(formatOutboxPayment(1), "")
+	o.requireLastStatuses("paid", "paid")
+	receipt, err := p.ledger.Submit(t.Context(), stored)
+	require.NoError(t, err)
+	require.Equal(t, protocol.ResultMigrated, receipt.Result.Code)
+	o.requireEachPaidOnce(2)
+}
+
 // commitPastBlocks gives the only validator one block a second, the first with transaction.
 func (o *outboxRun) commitPastBlocks(blockCount int, transaction *protocol.Transaction) {
 	store, err := state.Open(vfs.OS, config.StateDirectory(o.getHome(0)), state.Options{})
@@ -162,7 +182,10 @@ func (o *outboxRun) commitPastBlocks(blockCount int, transaction *protocol.Trans
 func TestOutboxPaysExactlyOnceAfterPruning(t *testing.T) {
 	t.Parallel()
 	const downtime = 15 * time.Minute
-	specification := devnet.Specification{Scenario: newFastScenario(1, latestRelease), Accounts: testAccounts, GenesisTime: time.Now().Add(-downtime)}
+	// Without a node, the outbox signs in the format of version 4, which a network that begins at version 6 fails.
+	plan := newFastScenario(1, 5)
+	plan.Binaries = map[int]string{5: plan.GetBinary(latestRelease)}
+	specification := devnet.Specification{Scenario: plan, Accounts: testAccounts, GenesisTime: time.Now().Add(-downtime)}
 	network, err := devnet.CreateNetwork(t.Context(), specification, devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })

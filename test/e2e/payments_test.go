@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,6 +34,16 @@ func startPayer(t *testing.T, release int) *payer { return startPayerAtVersion(t
 
 // startKeyedPayer runs the latest release at the last protocol version whose payment IDs are idempotency keys.
 func startKeyedPayer(t *testing.T) *payer { return startPayerAtVersion(t, latestRelease, 5) }
+
+// runOnBothMechanisms runs test with payment IDs as idempotency keys, and with payment records.
+func runOnBothMechanisms(t *testing.T, test func(t *testing.T, p *payer)) {
+	for _, version := range []int{5, latestRelease} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, startPayerAtVersion(t, latestRelease, version))
+		})
+	}
+}
 
 // startPayerAtVersion returns a network whose validators signal no later version than that of its genesis.
 // They run release, or the latest one if that refuses release as a peer.

@@ -69,7 +69,7 @@ func TestReconciliationManual(t *testing.T) {
 		expectedCode            int
 		expectedOutput, command string
 	}{
-		{0, `^\x{FEFF}time,.*\n.*,EUR,120\.00,127\.00,INV-1,\n.*,EUR,35\.50,162\.50,INV-2,\n$`, "cat day.csv"},
+		{0, `^\x{FEFF}time,.*\n.*,EUR,120\.00,127\.00,INV-1,,\n.*,EUR,35\.50,162\.50,INV-2,,\n$`, "cat day.csv"},
 		{0, `^TIME.*\n.*"INV-2".*\n\n`, "nerova statement $BANK --reference INV-2"},
 		{exitCodeTransactionFailed, "insufficient_funds", "nerova transfer --key treasury.key --to $BANK --amount 900000 --asset EUR --reference FAILED"},
 		{0, "succeeded", "nerova transfer --key bank.key --to $OTHER --amount 0.50 --asset EUR --reference =1+1"},

@@ -40,15 +40,18 @@ const (
 	formatCancels
 	// formatMarkers has those cancels, and the markers of election.go.
 	formatMarkers
+	// formatRecords has the markers, and its payments have the format of payment records.
+	formatRecords
 )
 
 func (f approvalFormat) getMagic() []byte { return fmt.Appendf(nil, approvalMagic, f) }
 
 // ApprovalTerms say who pays the rows of an approval, and when.
 type ApprovalTerms struct {
-	Genesis protocol.Hash
-	Account protocol.Address
-	Signers []protocol.PublicKey
+	Genesis  protocol.Hash
+	Account  protocol.Address
+	Signers  []protocol.PublicKey
+	Encoding Encoding
 	// ValidFromMs and ExpiryMs are block times. The first window opens before ValidFromMs: see AlignWindows.
 	ValidFromMs, ExpiryMs uint64
 }
@@ -93,6 +96,11 @@ func ListAssets(rows []Row) []protocol.AssetID {
 // NewApproval returns an unsigned approval of the result of ReadRows, which must have passed CheckOpenIDs.
 func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
 	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, format: formatMarkers, signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	if terms.Encoding.IsRecorded {
+		a.format = formatRecords
+	} else {
+		a.Encoding = Encoding{}
+	}
 	return a, a.verifyContents()
 }
 
@@ -151,6 +159,9 @@ func (a *Approval) countTransactions() int {
 
 func (a *Approval) encodeContents() codec.Writer {
 	w := codec.Writer(a.format.getMagic())
+	if a.Encoding.IsRecorded {
+		w.Bool(a.Encoding.IsAccountExplicit)
+	}
 	a.Genesis.EncodeTo(&w)
 	a.Account.EncodeTo(&w)
 	codec.WriteList(&w, a.Signers)
@@ -161,7 +172,7 @@ func (a *Approval) encodeContents() codec.Writer {
 	w.Uint32(uint32(len(a.rows)))
 	for _, row := range a.rows {
 		w.Uint32(uint32(row.line))
-		w.ShortBytes([]byte(row.id))
+		a.Encoding.writeName(&w, row.paymentName)
 		row.writeContents(&w)
 	}
 	return w
@@ -185,7 +196,7 @@ func (a *Approval) Encode() []byte {
 // verifies only the signature of the digest, and leaves those of the transactions to the nodes.
 func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 	contents, isValid := checksum.Strip(encoded)
-	format := formatMarkers
+	format := formatRecords
 	for format >= formatPayments && !bytes.HasPrefix(contents, format.getMagic()) {
 		format--
 	}
@@ -193,11 +204,12 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 		return nil, errors.New("not an approval file, a damaged one, or one of a later release")
 	}
 	r, a := codec.NewReader(contents[len(format.getMagic()):]), &Approval{format: format, signatures: map[protocol.PublicKey][]protocol.Signature{}}
-	a.ApprovalTerms = ApprovalTerms{Genesis: protocol.ReadHash(r), Account: protocol.ReadAddress(r), Signers: readSigners(r), ValidFromMs: r.Uint64(), ExpiryMs: r.Uint64()}
+	encoding := Encoding{IsRecorded: format == formatRecords, IsAccountExplicit: format == formatRecords && r.Bool()}
+	a.ApprovalTerms = ApprovalTerms{Encoding: encoding, Genesis: protocol.ReadHash(r), Account: protocol.ReadAddress(r), Signers: readSigners(r), ValidFromMs: r.Uint64(), ExpiryMs: r.Uint64()}
 	a.nonce = r.Uint64()
 	proof, err := codec.Decode(r.Bytes(len(contents)), client.ReadChainProof)
 	a.proof, a.rows = proof, codec.ReadList(r, maxSignatureCount, protocol.HashSize, func(r *codec.Reader) Row {
-		return Row{line: int(r.Uint32()), id: string(r.ShortBytes()), instruction: readContents(r)}
+		return Row{line: int(r.Uint32()), paymentName: encoding.readName(r), instruction: readContents(r)}
 	})
 	for _, signer := range a.Signers {
 		a.signatures[signer] = codec.ReadList(r, 3*maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
@@ -225,9 +237,9 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 // and the markers come last. The first window is the one that expires last.
 func (a *Approval) buildBody(index int) protocol.Body {
 	row, window := &a.rows[index%len(a.rows)], index%a.countPayments()/len(a.rows)
-	operation := row.buildOperation()
+	operation := a.Encoding.buildPayment(row.instruction, row.paymentName)
 	if markerIndex := index - a.countRowTransactions(); markerIndex >= 0 {
-		operation, window = keyed.Cancel{Key: a.deriveMarkerKey(markerIndex % markerCount), Asset: a.rows[0].transfer.Asset}, markerIndex/markerCount
+		operation, window = a.Encoding.buildCancel(a.deriveMarkerKey(markerIndex%markerCount), a.rows[0].transfer.Asset), markerIndex/markerCount
 	} else if index >= a.countPayments() {
 		operation = keyed.Cancel{Key: row.deriveRelease4Key(), Asset: row.transfer.Asset}
 	}
@@ -300,8 +312,8 @@ func (a *Approval) checkRows(rows []*Row, nowMs uint64) (expiryMs uint64, err er
 	}
 	var errs errorList
 	for _, row := range rows {
-		if !a.hasInstruction(row.instruction) {
-			errs.addError(fmt.Errorf("line %d: the approval does not have payment %s with these contents", row.line, row.id))
+		if !a.hasPayment(row.instruction, row.paymentName) {
+			errs.addError(fmt.Errorf("line %d: the approval does not have payment %s with these contents, letter case and creation time", row.line, row.id))
 		} else if sent := row.attempt; sent != nil && sent.nonce == a.nonce && sent.expiryMs >= expiryMs {
 			errs.addError(fmt.Errorf("line %d: the approval cannot send it again before %s", row.line, formatTime(sent.expiryMs)))
 		}
@@ -309,14 +321,14 @@ func (a *Approval) checkRows(rows []*Row, nowMs uint64) (expiryMs uint64, err er
 	return expiryMs, errors.Join(a.checkSignatures(), errs.joinErrors())
 }
 
-func (a *Approval) hasInstruction(expected instruction) bool {
+func (a *Approval) hasPayment(expected instruction, name paymentName) bool {
 	index, isListed := a.indexes[expected.key]
-	return isListed && a.rows[index].instruction == expected
+	return isListed && a.rows[index].instruction == expected && (!a.Encoding.IsRecorded || a.rows[index].paymentName == name)
 }
 
 func (a *Approval) hasTransaction(sent *attempt) bool {
 	hasExpiry := sent.expiryMs >= a.getFirstExpiry() && sent.expiryMs <= a.ExpiryMs && (a.ExpiryMs-sent.expiryMs)%expiryStepMs == 0
-	return hasExpiry && sent.nonce == a.nonce && a.hasInstruction(sent.instruction) && a.checkSignatures() == nil
+	return hasExpiry && sent.nonce == a.nonce && a.hasPayment(sent.instruction, sent.paymentName) && a.checkSignatures() == nil
 }
 
 // buildTransaction requires hasTransaction, which checkRows ensures for new attempts.
@@ -336,7 +348,7 @@ func (a *Approval) buildMarker(index int, expiryMs uint64) (*protocol.Transactio
 
 // hasCancel compares the spelling of the ID too, because release 4's key depends on its letter case.
 func (a *Approval) hasCancel(row *Row) bool {
-	return a.hasCancels() && a.hasInstruction(row.instruction) && a.rows[a.indexes[row.key]].id == row.id && a.checkSignatures() == nil
+	return a.hasCancels() && a.hasPayment(row.instruction, row.paymentName) && a.rows[a.indexes[row.key]].id == row.id && a.checkSignatures() == nil
 }
 
 func (a *Approval) findPaymentIndex(key protocol.IdempotencyKey, expiryMs uint64) int {

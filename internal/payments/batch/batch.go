@@ -1,9 +1,9 @@
 // Package batch pays each row of a payment file once.
 //
-// A row's idempotency key follows from its payment ID alone, so the ledger rejects a
-// second payment from any file on any machine. The journal only tells this batch's
-// payments from those of others, keeps their receipts and detects a dropped ID.
-// journal/payment-file-ids.md gives the reasons.
+// The ledger pays a payment ID once, so it rejects a second payment from any file on any
+// machine. The journal only tells this batch's payments from those of others, keeps their
+// receipts and detects a dropped ID. The files named release4_* serve networks that have
+// no payment records yet. journal/payment-file-ids.md gives the reasons.
 package batch
 
 import (
@@ -62,6 +62,8 @@ type Options struct {
 	Ledger *client.Client
 	// Account pays the rows.
 	Account protocol.Address
+	// IsAccountExplicit means that the user named Account, instead of omitting it.
+	IsAccountExplicit bool
 	// Signers may differ between the runs of a batch. A dry run needs none.
 	Signers []protocol.Signer
 	// Approval, unless it is nil, replaces Signers.
@@ -92,6 +94,9 @@ type Batch struct {
 	journal *journal
 	rows    []Row
 	pacer   signingPacer
+	// mode and encoding are set by selectEncoding. encoding is that of new transactions and of lookups.
+	mode     client.PaymentMode
+	encoding Encoding
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
 	// outputs names the files that Run has written.
@@ -145,6 +150,8 @@ func (b *Batch) Run(ctx context.Context) error {
 	}
 	if err := b.readStartHeight(ctx); err != nil {
 		return err
+	} else if err := b.selectEncoding(ctx, true); err != nil {
+		return err
 	}
 	err := b.payRows(ctx)
 	// The results of such a file would omit a payment.
@@ -172,6 +179,9 @@ func (b *Batch) payRows(ctx context.Context) error {
 		}
 		if err == nil {
 			err, retriesFailed = b.sendRowsKeepingFunds(ctx, rows), false
+		}
+		if errors.Is(err, errMigrated) {
+			err = b.selectEncoding(ctx, false)
 		}
 		remainingCount := b.countRemainingRows()
 		switch {
@@ -207,7 +217,7 @@ func (b *Batch) attachAttempts() {
 		}
 		if a.row = row; a.isPaid() && a.instruction != row.instruction {
 			row.closedKey = b.newConflict(row, a.outcome, b.formatInstruction(a.instruction))
-		} else if a.isPaid() && hasOtherSpelling(a.id, row.id) {
+		} else if a.isPaid() && a.id != row.id && (a.encoding.IsRecorded || hasOtherSpelling(a.id, row.id)) {
 			row.closedKey = newSpellingConflict(row, a.outcome, a.id)
 		}
 	}

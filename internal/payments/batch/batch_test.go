@@ -183,13 +183,13 @@ func TestRestrictedAccountSendsNothing(t *testing.T) {
 }
 
 func FuzzApplyRecord(f *testing.F) {
-	for kind := range uint8(recordSigned + 2) {
+	for kind := range uint8(recordSignedWithIDs + 2) {
 		for _, size := range []int{4, 85, 92} {
 			f.Add(append([]byte{kind}, make([]byte, size)...))
 		}
 	}
 	f.Fuzz(func(t *testing.T, record []byte) {
-		j := journal{attemptsByKey: map[protocol.IdempotencyKey]*attempt{}}
+		j := journal{attemptsByKey: map[protocol.IdempotencyKey]*attempt{}, isElected: map[uint64]bool{}}
 		if j.applyRecord(record) == nil {
 			require.Len(t, j.listUnknown(), len(j.attempts))
 		}

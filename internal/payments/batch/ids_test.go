@@ -247,7 +247,7 @@ func TestBegunFileWithLocalMonthsIsCompleted(t *testing.T) {
 	f := newFixture(t)
 	b, err := f.openFile("PRO-19;1")
 	require.NoError(t, err)
-	_, err = b.journal.recordAttempts([]*Row{&b.rows[0]}, 1, b.computeExpiry(t.Context()))
+	_, err = b.journal.recordAttempts([]*Row{&b.rows[0]}, Encoding{}, 1, b.computeExpiry(t.Context()))
 	require.NoError(t, err)
 	require.NoError(t, b.Close())
 	f.requirePaidOnce("PRO-19;1", "PRO-20;2")

@@ -21,6 +21,8 @@ const (
 	recordReceipts = 2
 	recordSigned   = 7
 	recordElection = 9
+	// recordSignedWithIDs is recordSigned for the format of payment records.
+	recordSignedWithIDs = 10
 )
 
 const recordSuffix = ".record"
@@ -30,7 +32,8 @@ type attempt struct {
 	instruction
 	// outcome is stored only as a receipt. Any other is read from the ledger again in each run.
 	outcome
-	id              string
+	paymentName
+	encoding        Encoding
 	signers         []protocol.PublicKey
 	nonce, expiryMs uint64
 	// isKeyOpen is what the ledger last proved about the key of an unknown attempt.
@@ -39,10 +42,16 @@ type attempt struct {
 	row *Row
 }
 
-func (a *attempt) isPaid() bool { return a.status == StatusPaid || a.status == StatusPaidByApproval }
+func (a *attempt) isPaid() bool {
+	return a.status == StatusPaid || a.status == StatusPaidByApproval || a.status == StatusPaidEarlier
+}
 
 func (a *attempt) mayHavePaid() bool {
-	return a.isPaid() || a.status == StatusUnknown || a.status == StatusConsumed
+	return a.isPaid() || a.status == StatusUnknown || a.status == StatusConsumed || a.status == StatusTooOld
+}
+
+func (a *attempt) buildPayment() protocol.Operation {
+	return a.encoding.buildPayment(a.instruction, a.paymentName)
 }
 
 // journal is the durable state of a batch. Each record is a file of its own,
@@ -124,7 +133,9 @@ func (j *journal) applyRecord(record []byte) (err error) {
 	r := codec.NewReader(record)
 	switch kind := r.Uint8(); kind {
 	case recordSigned:
-		err = j.applySigned(r)
+		err = j.applySigned(r, Encoding{})
+	case recordSignedWithIDs:
+		err = j.applySigned(r, Encoding{IsRecorded: true, IsAccountExplicit: r.Bool()})
 	case recordReceipts:
 		group := client.ReadReceiptGroup(r)
 		for index := 0; index < len(group) && r.Err() == nil; index++ {
@@ -154,10 +165,10 @@ func readSigners(r *codec.Reader) []protocol.PublicKey {
 	return codec.ReadList(r, protocol.MaxSigners, protocol.PublicKeySize, protocol.ReadPublicKey)
 }
 
-func (j *journal) applySigned(r *codec.Reader) error {
+func (j *journal) applySigned(r *codec.Reader, encoding Encoding) error {
 	genesis, account, signers, nonce, expiryMs := protocol.ReadHash(r), protocol.ReadAddress(r), readSigners(r), r.Uint64(), r.Uint64()
 	for range r.Count(MaxRowCount, protocol.HashSize) {
-		signed := &attempt{id: string(r.ShortBytes()), instruction: readContents(r), signers: signers, nonce: nonce, expiryMs: expiryMs}
+		signed := &attempt{paymentName: encoding.readName(r), instruction: readContents(r), encoding: encoding, signers: signers, nonce: nonce, expiryMs: expiryMs}
 		signed.key, signed.status = protocol.ReadIdempotencyKey(r), StatusUnknown
 		if previous := j.attemptsByKey[signed.key]; previous != nil {
 			*previous = *signed
@@ -182,17 +193,26 @@ func (a *attempt) applyReceipt(receipt *protocol.Receipt) {
 	switch receipt.Result.Code {
 	case protocol.ResultSucceeded:
 		a.outcome = newOutcome(StatusPaid, receipt)
-	case protocol.ResultKeyConsumed, protocol.ResultKeyCanceled:
-		// The row's status is that of the transaction that closed the key.
+	case protocol.ResultKeyConsumed, protocol.ResultKeyCanceled, protocol.ResultAlreadyPaid, protocol.ResultPaymentConflict:
+		// The row's status is that of the transaction that closed the ID.
 		a.outcome = outcome{status: StatusNotSent}
+	case protocol.ResultMigrated:
+		// The next pass sends the row in the format of payment records.
+		a.outcome = outcome{status: StatusNotSent}
+	case protocol.ResultTooOld:
+		a.outcome = tooOldOutcome
 	default:
 		a.outcome = newOutcome(StatusFailed, receipt)
 	}
 }
 
 // recordAttempts durably gives each row a new transaction, before it is signed.
-func (j *journal) recordAttempts(rows []*Row, nonce, expiryMs uint64) ([]*attempt, error) {
+func (j *journal) recordAttempts(rows []*Row, encoding Encoding, nonce, expiryMs uint64) ([]*attempt, error) {
 	w := codec.Writer{recordSigned}
+	if encoding.IsRecorded {
+		w = codec.Writer{recordSignedWithIDs}
+		w.Bool(encoding.IsAccountExplicit)
+	}
 	j.genesis.EncodeTo(&w)
 	j.account.EncodeTo(&w)
 	codec.WriteList(&w, j.signers)
@@ -200,7 +220,7 @@ func (j *journal) recordAttempts(rows []*Row, nonce, expiryMs uint64) ([]*attemp
 	w.Uint64(expiryMs)
 	w.Uint32(uint32(len(rows)))
 	for _, row := range rows {
-		w.ShortBytes([]byte(row.id))
+		encoding.writeName(&w, row.paymentName)
 		row.writeContents(&w)
 		row.key.EncodeTo(&w)
 	}
@@ -286,5 +306,5 @@ func (j *journal) readReceipts() iter.Seq2[client.ReceiptGroup, error] {
 
 // buildBody returns the same bytes in every run.
 func (j *journal) buildBody(a *attempt) protocol.Body {
-	return protocol.NewBody(j.genesis, a.expiryMs, a.nonce, payment.AttachAccount(a.buildOperation(), j.account, a.signers), a.signers...)
+	return protocol.NewBody(j.genesis, a.expiryMs, a.nonce, payment.AttachAccount(a.buildPayment(), j.account, a.signers), a.signers...)
 }

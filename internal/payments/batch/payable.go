@@ -93,7 +93,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 	} else if b.countRows()[StatusConflict] > 0 {
 		return nil, ErrConflict
 	} else if err := errors.Join(b.checkIDs(rows), b.checkAccount(dueRows, state),
-		b.checkApproval(ctx, rows), b.checkRelease4Rows(ctx, rows), b.checkRelease4IDs(ctx, rows)); err != nil {
+		b.checkApproval(ctx, rows), b.checkEncoding(ctx, rows)); err != nil {
 		return nil, fmt.Errorf("%d rows were not sent: %w", len(dueRows), err)
 	}
 	return rows, nil

@@ -6,8 +6,8 @@ import "nerova.example/ledger/protocol"
 const sampledRowCount = 8
 
 // SampleRecipientKeys selects the recipients of evenly spaced rows, including the first and the last. It returns
-// the current keys and the keys of release 4 of all rows that pay those recipients. rows must not be empty.
-func SampleRecipientKeys(rows []Row) map[protocol.Address][]protocol.IdempotencyKey {
+// the keys of all rows that pay those recipients. rows must not be empty.
+func SampleRecipientKeys(rows []Row, includesRelease4 bool) map[protocol.Address][]protocol.IdempotencyKey {
 	keysByRecipient := map[protocol.Address][]protocol.IdempotencyKey{}
 	for index := range sampledRowCount {
 		keysByRecipient[rows[index*(len(rows)-1)/(sampledRowCount-1)].transfer.To] = nil
@@ -15,13 +15,16 @@ func SampleRecipientKeys(rows []Row) map[protocol.Address][]protocol.Idempotency
 	for index := range rows {
 		row := &rows[index]
 		if keys, isSampled := keysByRecipient[row.transfer.To]; isSampled {
-			keysByRecipient[row.transfer.To] = append(keys, row.key, row.deriveRelease4Key())
+			if keys = append(keys, row.key); includesRelease4 {
+				keys = append(keys, row.deriveRelease4Key())
+			}
+			keysByRecipient[row.transfer.To] = keys
 		}
 	}
 	return keysByRecipient
 }
 
 // SampleRecipientKeys applies the function of that name to the rows of b.
-func (b *Batch) SampleRecipientKeys() map[protocol.Address][]protocol.IdempotencyKey {
-	return SampleRecipientKeys(b.rows)
+func (b *Batch) SampleRecipientKeys(includesRelease4 bool) map[protocol.Address][]protocol.IdempotencyKey {
+	return SampleRecipientKeys(b.rows, includesRelease4)
 }

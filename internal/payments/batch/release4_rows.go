@@ -11,10 +11,49 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // maxUnfundedCancelCount is half of the burst of entries without funds that a node admits from one client.
 const maxUnfundedCancelCount = 1000
+
+// resolveRelease4Keys continues resolveRows with the keys under which release 4 paid or canceled single payments.
+func (b *Batch) resolveRelease4Keys(ctx context.Context, rows []*Row) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.getStatus() == StatusPaidEarlier || row.id == "" })
+	var canceled []*Row
+	if err := resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
+		return instruction{row.deriveRelease4Key(), row.transfer, row.reference}.buildOperation()
+	}, func(row *Row, resolution client.Resolution) {
+		if oldKey := b.convertResolution(row, resolution); payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)) {
+			if row.closedKey = oldKey; oldKey.status == StatusCanceled {
+				canceled = append(canceled, row)
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	// A copy may have paid such a row and canceled its old key between the two reads.
+	return b.resolveCurrentKeys(ctx, canceled)
+}
+
+func (r *Row) deriveRelease4Key() protocol.IdempotencyKey {
+	return payment.DeriveRelease4Key(r.id, r.transfer, r.reference)
+}
+
+func getKeyStatus(closedKey *outcome) keyed.Status {
+	switch {
+	case closedKey == nil:
+		return keyed.StatusOpen
+	case closedKey.status == StatusCanceled:
+		return keyed.StatusCanceled
+	default:
+		return keyed.StatusConsumed
+	}
+}
+
+func (b *Batch) checkRelease4Payments(ctx context.Context, rows []*Row) error {
+	return errors.Join(b.checkRelease4Rows(ctx, rows), b.checkRelease4IDs(ctx, rows))
+}
 
 // checkRelease4Rows rejects new rows whose contents a file of release 4 has paid, because the
 // file may be that one with IDs added. Under a label, release 4 canceled the unlabeled key.
@@ -77,7 +116,7 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 	// The paid rows come first, because the account has certainly held their assets.
 	rows := append(b.selectRows(StatusPaid, StatusPaidByApproval, StatusPaidEarlier), b.selectRows(StatusConsumed, StatusCanceled)...)
-	if len(rows) == 0 || b.options.IsDryRun {
+	if len(rows) == 0 || b.options.IsDryRun || b.encoding.IsRecorded {
 		return nil
 	}
 	return b.cancelRelease4Keys(ctx, rows, rows[0].transfer.Asset)
@@ -86,7 +125,7 @@ func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 // sendRowsKeepingFunds is sendRows, except that if rows empty a balance, it cancels the paid rows' keys
 // of release 4 before it sends the last row. Nodes admit the cancels of an empty balance at a low rate.
 func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
-	if len(rows) == 0 || len(b.rows) <= maxUnfundedCancelCount || b.options.IsDryRun {
+	if len(rows) == 0 || len(b.rows) <= maxUnfundedCancelCount || b.options.IsDryRun || b.encoding.IsRecorded {
 		return b.sendRows(ctx, rows)
 	}
 	state, err := b.readAccountState(ctx, rows)

@@ -11,7 +11,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
@@ -20,7 +19,7 @@ const pollInterval = time.Second
 // resolvePayments calls apply with what the ledger proves about each element.
 func resolvePayments[T any](ctx context.Context, options Options, elements []T, buildOperation func(T) protocol.Operation, apply func(T, client.Resolution)) error {
 	err := options.Ledger.VisitPayments(ctx, options.Account, len(elements), func(index int) protocol.Operation { return buildOperation(elements[index]) },
-		func(index int, resolution client.Resolution) { apply(elements[index], resolution) })
+		func(index int, resolution client.Resolution) { apply(elements[index], resolution) }, client.WithConsumers)
 	if err != nil {
 		return fmt.Errorf("read the statuses of the payment IDs: %w", err)
 	}
@@ -30,14 +29,21 @@ func resolvePayments[T any](ctx context.Context, options Options, elements []T, 
 // resolveAttempts decides unknown attempts, and returns those that may still get a receipt.
 func (b *Batch) resolveAttempts(ctx context.Context, attempts []*attempt) (pending []*attempt, err error) {
 	var receipts []client.CommittedTransaction
-	err = resolvePayments(ctx, b.options, attempts, (*attempt).buildOperation, func(a *attempt, resolution client.Resolution) {
+	err = resolvePayments(ctx, b.options, attempts, (*attempt).buildPayment, func(a *attempt, resolution client.Resolution) {
 		switch consumer := resolution.Consumer; {
 		case consumer != nil && consumer.Receipt.Result.ID == b.journal.buildBody(a).ComputeID():
 			receipts = append(receipts, *consumer)
+		case consumer == nil && resolution.Status == client.PaymentConflict:
+			a.outcome = outcome{status: StatusNotSent}
 		case consumer == nil && resolution.Status != client.PaymentCanceled && resolution.Block.Header.TimeMs <= a.expiryMs:
 			pending, a.isKeyOpen = append(pending, a), resolution.Status == client.PaymentOpen
 		case resolution.Status == client.PaymentConsumed:
 			a.outcome = outcome{status: StatusConsumed, detail: consumedDetail}
+		case resolution.Status == client.PaymentUnknown:
+			a.outcome = tooOldOutcome
+		case consumer == nil && resolution.Status == client.PaymentPaid:
+			// The record proves the contents, and no node shows whether this transaction wrote it.
+			a.outcome = outcome{status: StatusPaidEarlier}
 		default:
 			a.outcome = outcome{status: StatusNotSent}
 		}
@@ -71,35 +77,18 @@ const consumedDetail = "a payment with this ID succeeded, and no listed node sup
 // resolveRows finds which of rows have closed keys. No row may have an unknown
 // attempt, whose own success would then count as that of another batch.
 func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
-	if err := b.resolveCurrentKeys(ctx, rows); err != nil {
+	if err := b.resolveCurrentKeys(ctx, rows); err != nil || b.encoding.IsRecorded {
 		return err
 	}
-	// Release 4 paid or canceled single payments under another key.
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.getStatus() == StatusPaidEarlier || row.id == "" })
-	var canceled []*Row
-	if err := resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
-		return instruction{row.deriveRelease4Key(), row.transfer, row.reference}.buildOperation()
-	}, func(row *Row, resolution client.Resolution) {
-		if oldKey := b.convertResolution(row, resolution); payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)) {
-			if row.closedKey = oldKey; oldKey.status == StatusCanceled {
-				canceled = append(canceled, row)
-			}
-		}
-	}); err != nil {
-		return err
-	}
-	// A copy may have paid such a row and canceled its old key between the two reads.
-	return b.resolveCurrentKeys(ctx, canceled)
+	return b.resolveRelease4Keys(ctx, rows)
 }
 
 func (b *Batch) resolveCurrentKeys(ctx context.Context, rows []*Row) error {
-	return resolvePayments(ctx, b.options, rows, (*Row).buildOperation, func(row *Row, resolution client.Resolution) {
+	return resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
+		return b.encoding.buildPayment(row.instruction, row.paymentName)
+	}, func(row *Row, resolution client.Resolution) {
 		row.closedKey = cmp.Or(b.convertResolution(row, resolution), row.closedKey)
 	})
-}
-
-func (r *Row) deriveRelease4Key() protocol.IdempotencyKey {
-	return payment.DeriveRelease4Key(r.id, r.transfer, r.reference)
 }
 
 // convertResolution returns nil if the key is open.
@@ -107,28 +96,28 @@ func (b *Batch) convertResolution(row *Row, resolution client.Resolution) *outco
 	switch resolution.Status {
 	case client.PaymentOpen:
 	case client.PaymentPaid:
+		if resolution.Consumer == nil {
+			return &outcome{status: StatusPaidEarlier}
+		}
 		return new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
 	case client.PaymentConflict:
+		if resolution.Consumer == nil {
+			return b.newConflict(row, outcome{}, "other contents, or had another letter case")
+		}
 		// VisitPayments has decoded the body.
 		paid, _ := payment.Decode(resolution.Consumer.Body)
+		if paid.ID != "" && paid.ID != row.id {
+			return newSpellingConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), paid.ID)
+		}
 		return b.newConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), b.formatPayment(paid))
+	case client.PaymentUnknown:
+		return new(tooOldOutcome)
 	case client.PaymentConsumed:
 		return &outcome{status: StatusConsumed, detail: consumedDetail}
 	case client.PaymentCanceled:
 		return &outcome{status: StatusCanceled}
 	}
 	return nil
-}
-
-func getKeyStatus(closedKey *outcome) keyed.Status {
-	switch {
-	case closedKey == nil:
-		return keyed.StatusOpen
-	case closedKey.status == StatusCanceled:
-		return keyed.StatusCanceled
-	default:
-		return keyed.StatusConsumed
-	}
 }
 
 func (b *Batch) newConflict(row *Row, paid outcome, paidContents string) *outcome {

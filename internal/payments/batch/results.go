@@ -24,6 +24,7 @@ type RowReport struct {
 	Asset     string                  `json:"asset"`
 	Amount    string                  `json:"amount"`
 	Reference string                  `json:"reference"`
+	CreatedMs uint64                  `json:"created_ms,omitempty"`
 	Status    string                  `json:"status,omitempty"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 }
@@ -38,7 +39,7 @@ func (b *Batch) ListRows() []RowReport {
 }
 
 func (r *Row) describeContents(asset protocol.Asset) RowReport {
-	return RowReport{Line: r.line, ID: r.id, To: r.transfer.To, Asset: asset.Code, Amount: r.transfer.Amount.FormatDecimal(asset.Scale), Reference: r.reference, Key: r.key}
+	return RowReport{Line: r.line, ID: r.id, To: r.transfer.To, Asset: asset.Code, Amount: r.transfer.Amount.FormatDecimal(asset.Scale), Reference: r.reference, CreatedMs: r.createdMs, Key: r.key}
 }
 
 func (b *Batch) describeRow(row *Row) RowReport {
@@ -68,7 +69,7 @@ func (b *Batch) formatResult(row *Row) []string {
 		if blockTime, run = formatTime(result.blockTimeMs), "earlier"; b.isFromThisRun(result) {
 			run = "current"
 		}
-	} else if row.attempt != nil && row.attempt.mayHavePaid() {
+	} else if row.attempt != nil && row.attempt.mayHavePaid() && !row.attempt.isPaid() {
 		transactionID = b.journal.buildBody(row.attempt).ComputeID().String()
 	}
 	return []string{

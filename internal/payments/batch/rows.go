@@ -42,11 +42,18 @@ func readContents(r *codec.Reader) instruction {
 	return instruction{transfer: protocol.ReadTransfer(r), reference: string(r.ShortBytes())}
 }
 
+// paymentName is what a row says about its payment besides the contents.
+type paymentName struct {
+	// id is the payment ID as the file spells it.
+	id string
+	// createdMs is 0 for a permanent record.
+	createdMs uint64
+}
+
 // Row is a validated row of a payment file.
 type Row struct {
 	instruction
-	// id is the payment ID as the file spells it.
-	id   string
+	paymentName
 	line int
 	// attempt is this batch's latest transaction with the row's key, or nil.
 	attempt *attempt
@@ -63,7 +70,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 	var rows []Row
 	var invalid errorList
 	for parsed, err := range csvfile.ReadPayments(input, format) {
-		row := Row{id: parsed.ID, line: parsed.Line, instruction: instruction{
+		row := Row{paymentName: paymentName{parsed.ID, parsed.CreatedMs}, line: parsed.Line, instruction: instruction{
 			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
 		}}
 		if err == nil {

@@ -42,13 +42,13 @@ func (b *Batch) sendRows(ctx context.Context, rows []*Row) error {
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
 		chunk, approval := rows[start:end], b.options.Approval
 		if approval == nil {
-			return b.journal.recordAttempts(chunk, rand.Uint64(), b.computeExpiry(ctx))
+			return b.journal.recordAttempts(chunk, b.encoding, rand.Uint64(), b.computeExpiry(ctx))
 		}
 		expiryMs, err := approval.checkRows(chunk, b.estimateTimeMs(ctx))
 		if err != nil {
 			return nil, err
 		}
-		return b.journal.recordAttempts(chunk, approval.nonce, expiryMs)
+		return b.journal.recordAttempts(chunk, approval.Encoding, approval.nonce, expiryMs)
 	})
 }
 
@@ -63,7 +63,7 @@ func (b *Batch) canResubmit(a *attempt) bool {
 	if approval := b.options.Approval; approval != nil && !approval.hasTransaction(a) {
 		return false
 	}
-	return a.row != nil && a.row.instruction == a.instruction && slices.Equal(a.signers, b.journal.signers)
+	return a.row != nil && a.row.instruction == a.instruction && (!a.encoding.IsRecorded || a.row.id == a.id) && slices.Equal(a.signers, b.journal.signers)
 }
 
 // resubmitUnknown sends the recorded bytes again, so a row never has two transactions that can succeed.
@@ -71,6 +71,9 @@ func (b *Batch) resubmitUnknown(ctx context.Context) error {
 	attempts := b.journal.listUnknown()
 	return b.submitChunks(ctx, len(attempts), func(start, end int) ([]*attempt, error) { return attempts[start:end], nil })
 }
+
+// errMigrated ends a pass whose keyed transactions the ledger no longer executes.
+var errMigrated = errors.New("the account has migrated to payment records")
 
 type response struct {
 	client.CommittedTransaction
@@ -188,8 +191,10 @@ func (p *pipeline) collectResponses(maxCount int) {
 func (p *pipeline) applyResponse(received response) {
 	switch {
 	case received.err == nil:
-		if received.Receipt.Result.Code == protocol.ResultKeyConsumed {
+		if code := received.Receipt.Result.Code; code == protocol.ResultKeyConsumed || code == protocol.ResultPaymentConflict {
 			p.consumed = append(p.consumed, received.attempt.row)
+		} else if code == protocol.ResultMigrated {
+			p.err = cmp.Or(p.err, errMigrated)
 		}
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
 			p.recordReceipts()

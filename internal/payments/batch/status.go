@@ -28,9 +28,11 @@ const (
 	StatusCanceled
 	// StatusPaidByApproval is StatusPaid for a transaction that another machine may have sent too, and may report as StatusPaid.
 	StatusPaidByApproval
+	// StatusTooOld means that the ledger may have dropped the ID's record, so the row may be paid and can no longer be sent.
+	StatusTooOld
 )
 
-var statusNames = [...]string{"not_sent", "unknown", "failed", "paid", "paid_earlier", "conflict", "consumed", "canceled", "paid_by_approval"}
+var statusNames = [...]string{"not_sent", "unknown", "failed", "paid", "paid_earlier", "conflict", "consumed", "canceled", "paid_by_approval", "too_old"}
 
 func (s Status) String() string { return statusNames[s] }
 
@@ -43,6 +45,8 @@ type outcome struct {
 	position      client.Position
 	blockTimeMs   uint64
 }
+
+var tooOldOutcome = outcome{status: StatusTooOld, detail: "the creation time is before the retention of payment records: the account's statement shows whether the ID was paid"}
 
 func newOutcome(status Status, receipt *protocol.Receipt) outcome {
 	header := &receipt.Block.Header

@@ -18,6 +18,7 @@ type Summary struct {
 	ConflictCount       int          `json:"conflict_count"`
 	ConsumedCount       int          `json:"consumed_count"`
 	CanceledCount       int          `json:"canceled_count"`
+	TooOldCount         int          `json:"too_old_count"`
 	FailedCount         int          `json:"failed_count"`
 	UnknownCount        int          `json:"unknown_count"`
 	NotSentCount        int          `json:"not_sent_count"`
@@ -44,7 +45,7 @@ func (b *Batch) Summarize() Summary {
 	counts := b.countRows()
 	summary := Summary{
 		RowCount: len(b.rows), PaidCount: counts[StatusPaid], PaidEarlierCount: counts[StatusPaidEarlier], ConflictCount: counts[StatusConflict],
-		PaidByApprovalCount: counts[StatusPaidByApproval], ConsumedCount: counts[StatusConsumed], CanceledCount: counts[StatusCanceled],
+		PaidByApprovalCount: counts[StatusPaidByApproval], ConsumedCount: counts[StatusConsumed], CanceledCount: counts[StatusCanceled], TooOldCount: counts[StatusTooOld],
 		FailedCount: counts[StatusFailed], UnknownCount: counts[StatusUnknown], NotSentCount: counts[StatusNotSent],
 	}
 	all, paid, newlyPaid := assetSums{}, assetSums{}, assetSums{}

@@ -20,8 +20,10 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// csvHeader starts with a byte order mark, without which Excel does not read references as UTF-8.
-const csvHeader = "\uFEFFtime,height,index,transaction_id,operation,counterparty,asset,amount,balance,reference,idempotency_key\n"
+// csvHeaderPrefix is the header of every release. It starts with a byte order mark, without which Excel does not read references as UTF-8.
+const csvHeaderPrefix = "\uFEFFtime,height,index,transaction_id,operation,counterparty,asset,amount,balance,reference,idempotency_key"
+
+const csvHeader = csvHeaderPrefix + ",payment_id\n"
 
 // Account is one balance, and the directory of its proofs.
 type Account struct {
@@ -69,8 +71,8 @@ func CheckOutputPath(path string) error {
 		return err
 	}
 	defer file.Close()
-	prefix, err := io.ReadAll(io.LimitReader(file, int64(len(csvHeader))))
-	if err == nil && len(prefix) > 0 && string(prefix) != csvHeader {
+	prefix, err := io.ReadAll(io.LimitReader(file, int64(len(csvHeaderPrefix))))
+	if err == nil && len(prefix) > 0 && string(prefix) != csvHeaderPrefix {
 		return fmt.Errorf("%s exists and is not an exported statement", path)
 	}
 	return err
@@ -143,6 +145,7 @@ func (a Account) formatRow(movement client.Movement) []string {
 	return []string{
 		formatTime(receipt.Block.Header.TimeMs), strconv.FormatUint(receipt.Block.Header.Height, 10), strconv.Itoa(int(receipt.Index)), receipt.Result.ID.String(),
 		contents.Kind, counterparty, csvfile.EscapeText(a.Asset.Code), a.formatAmount(movement.Amount), a.formatAmount(movement.Balance), csvfile.EscapeText(contents.Reference), key,
+		csvfile.EscapeText(contents.ID),
 	}
 }
 

@@ -38,6 +38,7 @@ const (
 	columnFrom
 	columnReference
 	columnID
+	columnCreationTime
 )
 
 var columnsByName = map[string]column{
@@ -47,6 +48,7 @@ var columnsByName = map[string]column{
 	"asset":  columnAsset, "assetcode": columnAsset, "currency": columnAsset, "currencycode": columnAsset, "ccy": columnAsset,
 	"from": columnFrom, "fromaddress": columnFrom, "sender": columnFrom,
 	"reference": columnReference, "ref": columnReference, "paymentreference": columnReference,
+	"createdat": columnCreationTime, "creationtime": columnCreationTime,
 }
 
 var (
@@ -183,15 +185,22 @@ func (h header) getCell(cells []string, kind column) string {
 	return ""
 }
 
+// decodeText returns input as UTF-8, and its start, which is valid until text is read.
+func decodeText(input io.Reader) (text io.Reader, preamble []byte, usesCarriageReturns bool, err error) {
+	buffered := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxPreambleSize)
+	if preamble, err = buffered.Peek(maxPreambleSize); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffered, preamble, bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n'), err
+}
+
 // openRecords selects the separator with which a row names the required columns,
 // and returns the records below that row.
 func (p headerParser) openRecords(input io.Reader) (recordReader, header, error) {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxPreambleSize)
-	preamble, err := text.Peek(maxPreambleSize)
-	if err != nil && !errors.Is(err, io.EOF) {
+	text, preamble, usesCarriageReturns, err := decodeText(input)
+	if err != nil {
 		return recordReader{}, header{}, err
 	}
-	usesCarriageReturns := bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n')
 	missingHeader := errNoHeader
 	for _, separator := range separators {
 		if _, err := p.readHeader(newRecordReader(bytes.NewReader(preamble), separator, usesCarriageReturns)); !errors.Is(err, errNoHeader) {

@@ -23,6 +23,8 @@ type Options struct {
 	DecimalSeparator string
 	// IDColumn names the column of Row.ID, which the file must have unless the name is "".
 	IDColumn string
+	// DefaultCreatedMs is the Row.CreatedMs of a row without a creation time.
+	DefaultCreatedMs uint64
 	// IgnoredColumns names the columns that are not read. Any other unknown column is an error.
 	IgnoredColumns []string
 	// ExpectedRowCount, if not nil, is the number of rows without headers and totals.
@@ -45,6 +47,8 @@ type Row struct {
 	Asset     protocol.AssetID
 	Amount    protocol.Amount
 	Reference string
+	// CreatedMs is the Unix time in the column of creation times, or 0.
+	CreatedMs uint64
 }
 
 // RowError reports an invalid row. Reading continues after it; any other error

@@ -131,6 +131,12 @@ func (t *table) parseRow(current record) (row Row, err error) {
 		}
 		row.From = &from
 	}
+	row.CreatedMs = t.options.DefaultCreatedMs
+	if cell := t.header.getCell(cells, columnCreationTime); cell != "" {
+		if row.CreatedMs, err = ParseTimeMs(cell); err != nil {
+			return row, fmt.Errorf("creation time is %.40q, %w", cell, err)
+		}
+	}
 	if row.Asset, err = t.assets.resolveCell(t.header.getCell(cells, columnAsset)); err != nil {
 		return row, err
 	}

@@ -59,6 +59,9 @@ func inheritRelease4Cancels(draft *offline.Draft, path string) (targets []offlin
 }
 
 func addRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft, listOperations listOperationsFunc) error {
+	if draft.Payment.HasRecordFormat {
+		return nil
+	}
 	targets, err := listRelease4Payments(command, ledger, draft, listOperations)
 	if command.Flags().Changed(transactionFlag) {
 		targets, err = inheritRelease4Cancels(draft, command.Flag(transactionFlag).Value.String())
@@ -204,6 +207,9 @@ func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.D
 // submitRelease4Cancels reports whether release 4 has paid the ID of draft.
 func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft) (isPaid bool, err error) {
 	for _, cancel := range draft.Release4Cancels {
+		if mode, err := ledger.GetPaymentMode(command.Context(), cancel.Payment.Account); err == nil && mode == client.PaymentModeRecords {
+			continue // Release 4 can pay nothing more, and the cancel would fail.
+		}
 		status, cancelError := submitRelease4Cancel(command.Context(), ledger, cancel)
 		isPaid = isPaid || status == keyed.StatusConsumed
 		refusal, isRefused := errors.AsType[*client.InconclusiveRefusalError](cancelError)
