@@ -32,7 +32,7 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	// A pause during the call must not extend the lifetime of its answer.
 	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
 	reply := make(chan nodeinfo.Status, 1)
-	n.loop.post(n.loop.sync, func() { reply <- n.replica.GetStatus() })
+	n.loop.post(n.loop.sync, func() { n.replica.ReportStatus(func(status nodeinfo.Status) { reply <- status }) })
 	select {
 	case cache.status = <-reply:
 		cache.status.Storage = n.network.retainer.GetStorage()

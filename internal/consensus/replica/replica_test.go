@@ -6,11 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/protocol"
 )
 
@@ -102,6 +105,20 @@ func TestDivergedReplicaStaysHaltedButAnswersHandshakes(t *testing.T) {
 	require.Equal(t, nodeinfo.ModeDiverged, f.replica.GetStatus().Mode)
 	require.Empty(t, f.events)
 	require.Contains(t, f.sent, wire.HelloReply{Nonce: 7})
+}
+
+func TestStatusShowsAHaltOnlyOnceItsFileIsDurable(t *testing.T) {
+	f := newFixture(t)
+	f.replica.stopOnConflict(&catchup.ConflictError{})
+	var mode nodeinfo.Mode
+	f.replica.ReportStatus(func(status nodeinfo.Status) {
+		_, err := vfs.ReadFile(f.disk.CloneDurable(), config.ConflictPath("home"))
+		require.NoError(t, err)
+		mode = status.Mode
+	})
+	require.Equal(t, nodeinfo.ModeDiverged, f.availability.Mode, "clients are refused at once")
+	f.runFor(time.Millisecond)
+	require.Equal(t, nodeinfo.ModeDiverged, mode)
 }
 
 // receiveBlockWithOwnPrecommit delivers a committed block whose certificate holds a vote that the record of v0 lacks.

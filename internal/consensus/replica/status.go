@@ -68,6 +68,23 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 	})
 }
 
+// ReportStatus passes GetStatus to done. A halted replica first waits for the file that its reason
+// names, because an operator who has seen the halt relies on it to outlast any restart.
+func (r *Replica) ReportStatus(done func(nodeinfo.Status)) {
+	r.statusRequests = append(r.statusRequests, done)
+	r.answerStatusRequests()
+}
+
+func (r *Replica) answerStatusRequests() {
+	if r.haltMode != "" && (r.conflictFile.isWriting || r.reportFile.isWriting) {
+		return
+	}
+	for _, done := range r.statusRequests {
+		done(r.GetStatus())
+	}
+	r.statusRequests = nil
+}
+
 // GetStatus returns the node's view of itself and its peers.
 func (r *Replica) GetStatus() nodeinfo.Status {
 	status := nodeinfo.Status{

@@ -63,6 +63,7 @@ func (r loadedRecord) detectRestore(stepFiles []stepFile) error {
 	isBoundStepFile := func(file stepFile) bool { return file.identity.Matches(r.binding.stepFile) }
 	switch {
 	case wasOpened && !isBound && r.readFrom.IsBackdated:
+		// A record of releases 1 to 3 has no identity. These wall-clock times can only add a fence, and never exempt from one.
 		return fmt.Errorf("%w: its file was created after its last modification", ErrRestored)
 	case isBound && !r.binding.record.Matches(r.readFrom.FileIdentity):
 		return fmt.Errorf("%w: it was written to file %+v and is now in file %+v", ErrRestored, r.binding.record, r.readFrom.FileIdentity)

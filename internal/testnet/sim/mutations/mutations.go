@@ -86,7 +86,7 @@ var mutations = []mutation{
 	{"no_fence_after_lost_disk", "internal/consensus/restart/guard.go",
 		"max(g.fenceHeight, g.maxForgottenHeight)", "0"},
 	{"copied_record_undetected", "internal/platform/vfs/identity.go",
-		"i.Inode == other.Inode && ", ""},
+		"return i.Inode == other.Inode && ", "return true || i.Inode == other.Inode && "},
 	{"high_water_mark_ignored", "internal/storage/signer/restore.go",
 		"last.CompareStep(step) < 0", "false"},
 	{"stale_record_replies", "internal/consensus/restart/guard.go",
