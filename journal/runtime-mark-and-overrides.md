@@ -33,3 +33,15 @@ The first fix still exempted every overridden record on such a file system.
 The expected failure that first showed the second symptom had a record of release 4 with neither the flag nor a cleared fence. The fix changed that test to an override by this build, and so hid that its input is still fenced. `TestUpgradeAfterRelease4OverrodeALostRecordIsNotFenced` restores the original body, as an expected failure.
 
 Release 4 writes such a record when it overrides a lost one and votes. It writes the same files when it votes on an undetected image from before the upgrade. Exempting the first would exempt the second, so both stay fenced for two blocks.
+
+## Birth times do not ascend
+
+The fix above ordered birth times, which are wall-clock times. After an override with a fast clock, an image, a corrected clock and some votes, the restored image looked newer than the mark, and signed its heights again. The rule that retired the mark of an earlier runtime directory had the same flaw.
+
+**Fix, in release 6.** An override lists the marks that it supersedes beside the record, each with its exact step and its writer's birth time, which is now only an identity. Any later vote or start changes the mark, so the list in an image no longer matches. memfs reports descending birth times, so every test of the signer runs against a clock that steps back.
+
+**What was rejected.** A counter in the record. Two copies of a disk count independently, so one that ran several commands would outrank a mark that the other wrote later.
+
+**Cost.** Releases 5.0 and 5.1 write no list. If their override leaves the record behind the mark, and release 6 is the next to start, it fences the validator again. An override by release 4 is recognized by the step file, which that release leaves alone. One comparison of times remains, for records of releases 1 to 3, which have no identity: it can add a fence, and never lifts one.
+
+**Test.** `TestImageAfterAnOverrideWithAFastClockIsFenced`, `TestImageAfterAnOverrideByRelease4IsFenced` and `TestCommandAppliesTheMarkOfALaterRuntimeDirectoryAfterAClockStep`. Each fails with the earlier rule.
