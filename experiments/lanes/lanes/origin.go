@@ -17,8 +17,9 @@ var ErrOverloaded = errors.New("the lanes are overloaded")
 const (
 	// An origin refuses payments once one has waited maxWait for a batch. For maxWait after a wait of minWait, it
 	// also refuses those beyond Parameters.MaxBacklog, because at three times capacity maxWait alone admits 6 s of work.
-	minWait = 400 * time.Millisecond
-	maxWait = 2 * time.Second
+	minWait         = 400 * time.Millisecond
+	maxWait         = 2 * time.Second
+	echoDelayWeight = 16
 	// minBacklogUnits is permitted to an origin that has no recent traffic.
 	minBacklogUnits = 128
 	// maxPendingUnits bounds the payments, and systemReserveUnits is available beyond it.
@@ -66,6 +67,8 @@ type origin struct {
 	drained meter
 	// Parameters.MaxBacklog applies until limitedUntil.
 	limitedUntil time.Duration
+	// echoDelay is the moving average of the time from a forward to its echo, over all lanes.
+	echoDelay time.Duration
 	// echoedByRegion outlasts a term, so that a busy origin keeps its credit at a hand-over.
 	echoedByRegion [MaxRegions]meter
 	flushedAt      time.Duration
@@ -114,6 +117,7 @@ func (o *origin) recordEchoes(now time.Duration, held *lane, batch *Batch) {
 	for _, transaction := range batch.transactions {
 		if echoed := o.pending[transaction.ID()]; echoed != nil && echoed.route == used && echoed.sequence == 0 {
 			echoed.sequence, units = batch.Sequence, units+echoed.units
+			o.echoDelay += (now - echoed.forwardedAt - o.echoDelay) / echoDelayWeight
 			o.leaveBacklog(echoed)
 		}
 	}

@@ -66,6 +66,27 @@ func TestOriginLeavesSilentAndRestartedOwners(t *testing.T) {
 	require.Zero(t, n.planes[3].store.openLane(ID{Owner: 0}).highest)
 }
 
+func TestOriginSendsNothingAgainWhileAllLanesAreSlow(t *testing.T) {
+	n := newRegionalNetwork(t)
+	var forwardDelay time.Duration
+	n.isDropped = func(sent envelope) bool {
+		if sent.message.Kind() == KindForward {
+			n.scheduleCall(n.now+forwardDelay, func() {
+				n.delivered = append(n.delivered, sent)
+				n.perform(sent.to, n.planes[sent.to].HandleMessage(n.now, n.keys[sent.from].PublicKey(), sent.message))
+			})
+		}
+		return sent.message.Kind() == KindForward
+	}
+	var submitted sigverify.HintedList
+	for _, forwardDelay = range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		submitted = append(submitted, n.submitTransfers(2, 40)...)
+		n.runFor(time.Second)
+	}
+	n.requireCommitted(submitted, n.commitBlock(3))
+	require.Equal(t, 2, n.countDelivered(KindForward))
+}
+
 func TestProposerIncludesWhatEveryOwnerCensors(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.isDropped = func(sent envelope) bool {

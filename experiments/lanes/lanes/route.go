@@ -98,11 +98,17 @@ func (o *origin) checkRoutes(now time.Duration) {
 		}
 		if isClosed || held.isFaulty || held.isWithheld {
 			o.requeueEntries(now, used, func(*entry) bool { return true })
-		} else if now >= used.progressAt+config.EchoTimeout+config.Peers.GetRoundTrip(held.getOwnerKey()) {
+		} else if now >= used.progressAt+o.computeEchoTimeout(held) {
 			o.requeueEntries(now, used, func(sent *entry) bool { return sent.sequence == 0 })
 		}
 		return isClosed
 	})
+}
+
+// computeEchoTimeout grows while all lanes are slow, because sending again would then only add to their load.
+func (o *origin) computeEchoTimeout(held *lane) time.Duration {
+	config := o.store.config
+	return max(config.EchoTimeout+config.Peers.GetRoundTrip(held.getOwnerKey()), min(maxWait, 3*o.echoDelay))
 }
 
 // listAssignedRoutes returns the usable lane of each region: nearest first, and congested ones last.
