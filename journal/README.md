@@ -5,6 +5,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Release 6
 
 - [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
+- [lanes](lanes.md): batches that outlive rounds against the segment stream, and the plan for their integration.
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
 - [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
 
