@@ -38,15 +38,15 @@ The stream at 100 Mbit/s is about as fast as lanes, once the omissions are added
 
 | | Release 5.1 | Repaired stream | Lanes |
 |---|---|---|---|
-| Goodput under overload at 50 Mbit/s | 3,200 | 11,800 | **26,200** on 5.1's transport; **21,100** on the paced one |
-| Bytes in that run | | 230 | 155; 164 |
-| p99 at 10,000 tx/s with 1% loss | 2.0 to 2.1 s | 1.63 s | 1.70 s, and 1.51 to 2.04 s with other repair timers |
+| Goodput under overload at 50 Mbit/s | 3,200 | 11,800 | **27,100**; 21,100 and 26,200 with earlier code |
+| Bytes in that run | | 230 | 157 |
+| p99 at 10,000 tx/s with 1% loss | 2.0 to 2.1 s | 1.63 s | 1.50 and 1.70 s; 1.51 to 2.04 s with other repair timers |
 
-The stream was offered 20,000 tx/s and lanes 100,000. Lanes did worse on the paced transport (p99 5.1 s against 3.1), in a run at a higher load average; whether the two pacers disturb each other is open. The stream's links also carry clients' requests and receipts, about 80 bytes for a transfer.
+The stream was offered 20,000 tx/s. Lanes were offered 60,000, with a p99 of 3.3 s for accepted transfers, and 100,000 in the earlier runs, of which only the faster used 5.1's transport. The stream's links also carry clients' requests and receipts, about 80 bytes for a transfer.
 
 ## Lanes in detail
 
-*Quorum* is the time from submission until a quorum holds a transaction. *Peak* is the busiest second of any uplink, in Mbit/s. Links have 50 Mbit/s unless stated. No run left an accepted transaction uncommitted. † marks runs with an earlier repair timer. Those, the TCP runs, three rows with a normal load and the comparisons of the later sections precede the adaptive echo timeout.
+*Quorum* is the time from submission until a quorum holds a transaction. *Peak* is the busiest second of any uplink, in Mbit/s. Links have 50 Mbit/s unless stated. No run left an accepted transaction uncommitted. † marks runs with an earlier repair timer. Those, about half of the TCP runs, three rows with a normal load and the comparisons of the later sections precede the adaptive echo timeout.
 
 | 150 simulated validators | Bytes; IP | Peak | Messages/s | Quorum p50; p99 ms | Commit p50; p99 ms |
 |---|---|---|---|---|---|
@@ -72,11 +72,14 @@ The stream was offered 20,000 tx/s and lanes 100,000. Lanes did worse on the pac
 | Unlimited | 154; 165 | 24 | 0.17 | 109; 184 | 821; 1,350 |
 | 100 Mbit/s | 154; 165 | 25 | 0.18 | 112; 168 | 827; 1,346 |
 | 50 Mbit/s | 155; 166 | 25 | 0.18 | 114; 183 | 832; 1,375 |
-| 1% loss, unlimited | 155; 166 | 24 | 0.17 | 134; 264 | 993; 1,701 |
+| All load at one node | 153; 163 | 29 | 0.14 | 188; 485 | 941; 1,582 |
+| Five failed rounds | 154; 165 | 24 | 0.21 | 118; 418 | 1,129; 2,828 |
+| A third dies, with two owners: **2,141 refusals** | 154; 165 | 37 | 0.19 | 150; 989 | 1,100; 2,810 |
+| 1% loss, unlimited, the worse of two runs | 155; 166 | 24 | 0.17 | 134; 264 | 993; 1,701 |
 | 1% loss † | 158; 170 | 26 | 0.18 | 123; 234 | 953; 1,605 |
 | A third neither relays nor answers † | 156; 168 | 32 | 0.20 | 147; 254 | 1,012; 1,848 |
 
-Cores cover TLS, decoding, signatures and votes, but no execution. **60 validators at 10,000 tx/s did not keep up:** 6,200 tx/s, 242 bytes and a p99 of 6.1 s. They need over 10 cores besides the packet router, so I attribute that to this machine, but did not confirm it. The extra bytes are probably transactions sent again, as in the last row of the changes below. 150 validators were not run over TCP.
+Cores cover TLS, decoding, signatures and votes, but no execution. **Larger sets did not keep up over TCP.** 60 validators committed 6,200 of 10,000 tx/s, with 242 bytes and a p99 of 6.1 s. 50 committed 4,300 of 5,000, with 197 bytes and 6.0 s. The validators alone used 7.5 to 7.8 of the 11 cores, beside a packet router and other programs, so I suspect the machine, but did not confirm it. **Repeat these on idle cores before work package D.** 150 validators were not run over TCP.
 
 | Simulated overload | Offered | Goodput: last 10 s; worst 10 s | Bytes | Accepted p99; slowest |
 |---|---|---|---|---|
@@ -230,6 +233,7 @@ A, B and C can start at once, and A is the critical path.
 
 - **Early execution.** `Collected` concatenates lane by lane, so a longer range does not extend a prefix. `Prefix` needs a block to be a list of `Ranges`, one for each announcement, and `ReadRanges` must then permit a lane again in a later one. Without it, a block of 35,000 executes wholly after the cutoff, where segments execute most of it before. **Do E before comparing the highest rates.**
 - **Every assigned owner censors.** The proposer's lane has only one lane's window. At 3,000 tx/s the p99 was 2.6 s with 82 refusals, and at 10,000 tx/s a fifth was refused. An owner that serves an origin just often enough to avoid `EchoTimeout` is left only through `SpillDelay` and after four commits.
+- **A short stall can cause refusals,** as in the crash over TCP. `MaxBacklog` permits one second of drained traffic, which is probably less than the detection and the next commit take. A longer one raises the p99 under overload.
 - An owner that gives a few batches of each block only to the proposer stays below `isWithheld`, and adds two or three attempts of repair to each height. That threshold needs eight batches, which blocks of 100 ms rarely have.
 - Owners rotate through a region by index, without regard to power, suspensions or slow machines, and a region of one validator has no standby. `minCredit` is fixed, so 1,000 overloaded origins could queue 48,000 units at an owner; only 1,000 validators without overload were simulated.
 - A replaced session loses queued batches, which repair covers, and forwards, which `EchoTimeout` covers. Missing links were not tested.
