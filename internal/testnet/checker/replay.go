@@ -31,6 +31,7 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 	if err != nil {
 		return nil, err
 	}
+	ledger.SetGenesisPolicy(config.Genesis.Version, config.Genesis.PaymentRetentionMs)
 	replay := &modelReplay{ledger: ledger, probes: map[uint64]*probe{}, summary: summary}
 	replay.governance = model.NewGovernance(ledger, config.Genesis.Checkpoint().NextValidators.Validators(), config.Genesis.Parameters)
 	for _, account := range loadgen.ListProbedAccounts() {

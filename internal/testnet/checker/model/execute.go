@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/settlement"
 )
 
@@ -29,17 +30,30 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 	if err != nil {
 		return 0, fmt.Errorf("payload: %w", err)
 	}
+	if prune, isPrune := decoded.command.(record.Prune); isPrune {
+		return l.pruneRecords(header.TimeMs, transaction.Signer(0), prune), nil
+	}
+	parties := parties{accounts: listAccounts(sender, decoded.postings), signers: signers, isDelegated: transaction.Format().Kind == account.KindDelegated}
 	executeOperation := func() protocol.ResultCode {
 		switch {
-		case !l.hasAuthority(append(listPayers(decoded.postings), sender), signers):
+		case !l.hasAuthority(parties.accounts, signers):
 			return protocol.ResultUnauthorized
 		case decoded.command != nil:
-			return l.executeCommand(header, sender, decoded.command)
+			return l.executeCommand(header, parties, decoded.command)
 		default:
 			return l.executePayment(header.Version, format.Kind, sender, decoded.postings)
 		}
 	}
+	if decoded.recorded != nil {
+		return l.executeRecorded(header, parties, *decoded.recorded, executeOperation), nil
+	}
 	if decoded.key.IsZero() {
+		return executeOperation(), nil
+	}
+	isCancel := decoded.command != nil
+	if code := l.checkEarlierFormat(parties, decoded.key, isCancel); code != protocol.ResultSucceeded {
+		return code, nil
+	} else if isCancel {
 		return executeOperation(), nil
 	}
 	return l.executeWithKey(locateKey(sender, decoded.key), header.Height, executeOperation), nil
@@ -53,17 +67,13 @@ func listSignerAddresses(transaction *protocol.Transaction) []protocol.Address {
 	return signers
 }
 
-func listPayers(postings []posting) (payers []protocol.Address) {
-	for _, entry := range postings {
-		if entry.payer != nil {
-			payers = append(payers, *entry.payer)
-		}
-	}
-	return payers
-}
-
-func (l *Ledger) executeCommand(header *protocol.Header, sender protocol.Address, command protocol.Operation) protocol.ResultCode {
+func (l *Ledger) executeCommand(header *protocol.Header, parties parties, command protocol.Operation) protocol.ResultCode {
+	sender := parties.accounts[0]
 	switch command := command.(type) {
+	case record.Cancel:
+		return l.cancelRecorded(header, parties, command)
+	case record.Migrate:
+		l.migrateAccount(header.Height, parties, command)
 	case keyed.Cancel:
 		return l.cancelKey(locateKey(sender, command.Key), header.Height)
 	case account.Freeze:

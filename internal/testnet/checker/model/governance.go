@@ -77,7 +77,7 @@ func (g *Governance) ApplyResult(header *protocol.Header, transaction *protocol.
 	open.approvals[validator] = format.Kind != protocol.KindWithdraw
 	if open.approvals[validator] && g.hasQuorum(open) && !protocol.HasBurn(open.actions) {
 		delete(g.proposals, id)
-		g.enactActions(header.Version, open.actions)
+		g.enactActions(header, open.actions)
 	} else if !open.approvals[open.proposer] {
 		delete(g.proposals, id)
 	}
@@ -127,7 +127,8 @@ func (g *Governance) hasQuorum(open proposal) bool {
 	return 3*approvedPower > 2*totalPower
 }
 
-func (g *Governance) enactActions(version protocol.Version, actions []protocol.Action) {
+func (g *Governance) enactActions(header *protocol.Header, actions []protocol.Action) {
+	var retentionMs uint64
 	for _, action := range actions {
 		switch action := action.(type) {
 		case protocol.AddValidator:
@@ -138,7 +139,9 @@ func (g *Governance) enactActions(version protocol.Version, actions []protocol.A
 		case protocol.SetPower:
 			g.powers[action.PublicKey] = action.Power
 		case protocol.RotateKey:
-			g.rotateKey(version, action)
+			g.rotateKey(header.Version, action)
+		case protocol.SetPaymentRetention:
+			retentionMs = action.RetentionMs
 		case protocol.SetParameters:
 			g.proposalLifetimeMs = action.ProposalLifetimeMs
 		case protocol.UpdateParameters:
@@ -150,6 +153,9 @@ func (g *Governance) enactActions(version protocol.Version, actions []protocol.A
 				g.ledger.assets[action.Asset].Issuer = action.Issuer
 			}
 		}
+	}
+	if retentionMs != 0 {
+		g.ledger.setRetention(header.TimeMs, retentionMs)
 	}
 	maps.DeleteFunc(g.proposals, func(_ protocol.Hash, open proposal) bool { return g.powers[open.proposer] == 0 })
 	for _, open := range g.proposals {

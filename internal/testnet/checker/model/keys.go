@@ -29,9 +29,8 @@ type keyRange struct {
 	statuses        [keysPerRange / keysPerByte]byte
 }
 
-func (k keyRange) computeDigest(stateKey protocol.Hash) Digest {
-	value := binary.BigEndian.AppendUint64(nil, k.lastWriteHeight)
-	return ComputeEntryDigest(stateKey, append(value, bytes.TrimRight(k.statuses[:], "\x00")...))
+func (k keyRange) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, k.lastWriteHeight), bytes.TrimRight(k.statuses[:], "\x00")...)
 }
 
 // keyLocation addresses the status of one idempotency key.
@@ -55,7 +54,7 @@ func (l *Ledger) closeKey(key keyLocation, status keyStatus, height uint64) {
 	after := keyRange{lastWriteHeight: height, statuses: before.statuses}
 	after.statuses[key.byteIndex] |= byte(status) << key.shift
 	l.keyRanges[key.stateKey] = after
-	l.digest += after.computeDigest(key.stateKey) - before.computeDigest(key.stateKey)
+	l.digest += ComputeEntryDigest(key.stateKey, after.encode()) - ComputeEntryDigest(key.stateKey, before.encode())
 }
 
 func (l *Ledger) executeWithKey(key keyLocation, height uint64, executePayment func() protocol.ResultCode) protocol.ResultCode {

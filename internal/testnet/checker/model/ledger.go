@@ -53,11 +53,11 @@ var systemKeys = func() (keys []protocol.Hash) {
 }()
 
 // ComputeEntryDigest returns the term that a state entry adds to a Digest, which
-// is 0 unless the entry is a signer set, a balance, a supply or a key range of the same size.
+// is 0 unless the entry is a signer set, an entry of payment records, a balance, a supply or a key range of the same size.
 // A scan of a state cannot tell the last three apart, because their keys are hashes.
 func ComputeEntryDigest(key protocol.Hash, value []byte) Digest {
 	hasCellSize := len(value) == protocol.AmountSize || len(value) == 2*protocol.AmountSize || len(value) == frozenCellSize
-	if !hasCellSize && !protocol.HasSignersPrefix(&key) || slices.Contains(systemKeys, key) {
+	if !hasCellSize && !protocol.HasSignersPrefix(&key) && !isRecordsEntry(key, value) || slices.Contains(systemKeys, key) {
 		return 0
 	}
 	input := make([]byte, 0, protocol.HashSize+frozenCellSize)
@@ -74,7 +74,7 @@ func (c cell) computeDigest(key protocol.Hash) Digest {
 	return ComputeEntryDigest(key, value[:c.wordCount*protocol.AmountSize])
 }
 
-// Ledger holds every balance, supply, key range and signer set in memory.
+// Ledger holds every balance, supply, key range, payment record and signer set in memory.
 type Ledger struct {
 	assets       []Asset
 	opening      []openingBalance
@@ -82,6 +82,9 @@ type Ledger struct {
 	keyRanges    map[protocol.Hash]keyRange
 	signerSets   map[protocol.Address]protocol.SignerSet
 	pausedAssets map[protocol.AssetID]bool
+	records      map[locator]paymentRecord
+	accountFlags map[protocol.Address]byte
+	policy       paymentPolicy
 	digest       Digest
 	// governance is nil until NewGovernance.
 	governance *Governance
@@ -94,6 +97,7 @@ func NewLedger(assets []Asset, balances, fillerBalances iter.Seq2[trie.Entry, er
 	l := &Ledger{
 		assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{},
 		signerSets: map[protocol.Address]protocol.SignerSet{}, pausedAssets: map[protocol.AssetID]bool{},
+		records: map[locator]paymentRecord{}, accountFlags: map[protocol.Address]byte{}, policy: paymentPolicy{retentionMs: defaultRetentionMs},
 	}
 	var totalSupply, totalBalance big.Int
 	for index, asset := range assets {

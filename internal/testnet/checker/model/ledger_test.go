@@ -131,6 +131,7 @@ func TestModelAgreesWithRules(t *testing.T) {
 		require.NoError(t, err)
 		ledger, err := NewLedger([]Asset{{issuer, supply}, {Issuer: issuer}}, entryfile.IterateSlice([]trie.Entry{genesis.NewBalanceEntry(issuer, 0, supply)}), nil)
 		require.NoError(t, err)
+		ledger.SetGenesisPolicy(system.Version, 0)
 
 		input := rules.Input{Parent: document.Checkpoint().Header, TimeMs: 2, NextVersion: system.Version}
 		for nonce := range uint64(30) {

@@ -5,6 +5,7 @@ import (
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -30,7 +31,10 @@ func newCredit(address protocol.Address, asset protocol.AssetID, amount protocol
 // operation is a decoded payload. Only a payment has postings.
 type operation struct {
 	postings []posting
-	key      protocol.IdempotencyKey
+	// key is that of a payment or cancel of format version 4.
+	key protocol.IdempotencyKey
+	// recorded is a payment of format version 6.
+	recorded *record.Payment
 	// command is any other operation.
 	command protocol.Operation
 }
@@ -60,7 +64,26 @@ func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Addr
 		payment := keyed.ReadSettlement(r)
 		return operation{postings: postSettlement(payment.Settlement), key: payment.Key}
 	case keyed.Cancel{}.Format():
-		return operation{command: keyed.ReadCancel(r)}
+		cancel := keyed.ReadCancel(r)
+		return operation{command: cancel, key: cancel.Key}
+	case record.Payment{Operation: protocol.Transfer{}}.Format():
+		transfer := protocol.ReadTransfer(r)
+		return readRecorded(r, transfer, postTransfer(sender, transfer))
+	case record.Payment{Operation: protocol.Mint{}}.Format():
+		mint := protocol.ReadMint(r)
+		return readRecorded(r, mint, postMint(mint))
+	case record.Payment{Operation: protocol.Burn{}}.Format():
+		burn := protocol.ReadBurn(r)
+		return readRecorded(r, burn, postBurn(sender, burn))
+	case record.Payment{Operation: settlement.Settlement{}}.Format():
+		payment := settlement.ReadSettlement(r)
+		return readRecorded(r, payment, postSettlement(payment))
+	case record.Cancel{}.Format():
+		return operation{command: record.ReadCancel(r)}
+	case record.Migrate{}.Format():
+		return operation{command: record.ReadMigrate(r)}
+	case record.Prune{}.Format():
+		return operation{command: record.ReadPrune(r)}
 	case account.SetSigners{}.Format():
 		return operation{command: account.ReadSetSigners(r)}
 	case account.Freeze{}.Format():
@@ -73,6 +96,10 @@ func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Addr
 		r.Failf("unknown format %+v", format)
 		return operation{}
 	}
+}
+
+func readRecorded(r *codec.Reader, plain protocol.Operation, postings []posting) operation {
+	return operation{postings: postings, recorded: &record.Payment{Operation: plain, Details: record.ReadDetails(r, plain.Format().Kind)}}
 }
 
 func postTransfer(sender protocol.Address, transfer protocol.Transfer) []posting {

@@ -37,9 +37,6 @@ func loadGenesisModel(t *testing.T, vectors rules.Vectors) (*Ledger, *Governance
 // The vectors hold the governance that random payments lack: new assets, issuers and validators.
 func TestModelAgreesWithConformanceVectors(t *testing.T) {
 	for _, definition := range release.ListDefinitions() {
-		if definition.Version >= 6 {
-			t.Skip("versions 1 to 5 agree; the model has no payment records yet")
-		}
 		var vectors rules.Vectors
 		require.NoError(t, json.Unmarshal(definition.Vectors, &vectors))
 		ledger, governance := loadGenesisModel(t, vectors)
