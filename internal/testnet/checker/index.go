@@ -73,14 +73,14 @@ func (x executionIndex) findExecution(nonce uint64, id protocol.TransactionID) *
 	return x.collisions[id]
 }
 
-// addExecution reports whether the transaction is an auxiliary one: a client's with a random nonce that pays nothing.
+// addExecution reports whether the transaction is an auxiliary one: a client's with a random nonce that is no payment, or that the SDK repeats after a migration.
 func (x executionIndex) addExecution(transaction *protocol.Transaction, entry execution) (isAuxiliary bool) {
 	nonce, id := transaction.Nonce(), transaction.ID()
 	entry.fingerprint = computeFingerprint(id)
 	if nonce > x.lastLine {
 		added := &sparseExecution{entry, hashPaymentContents(transaction)}
 		x.sparse[entry.fingerprint] = added
-		return added.contentsHash == 0 && !isValidatorOperation(transaction)
+		return (added.contentsHash == 0 || entry.code == protocol.ResultNotMigrated) && !isValidatorOperation(transaction)
 	}
 	page := x.pages[nonce/indexPageSize]
 	if page == nil {

@@ -79,7 +79,8 @@ type runner struct {
 	reads      loadgen.Reads
 	summary    Summary
 	// scrapers has an element for each of network.validators, once the workload has begun.
-	scrapers []*scraper
+	scrapers     []*scraper
+	stopScrapers func()
 	// firstSummarizedHeight keeps the summaries of a fleet small.
 	firstSummarizedHeight uint64
 	// initialHeight is the highest height on any disk before the start.
@@ -164,7 +165,7 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	var machineUsage machineMeter
 	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { periodic.RunTask(ctx, monitorInterval, machineUsage.addSample) })
 	defer startBackgroundTask(ctx, r.reportProgress)()
-	defer r.startScrapers(ctx)()
+	r.stopScrapers = r.startScrapers(ctx)
 	eventsErr := make(chan error)
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
 
@@ -225,6 +226,7 @@ func (r *runner) recordStatuses(ctx context.Context) {
 
 func (r *runner) stopValidators() {
 	r.summary.EndMs = time.Since(r.startTime).Milliseconds()
+	r.stopScrapers() // The last heights of the trace commit after its end.
 	r.summary.addFailure(r.network.stopValidators())
 }
 
