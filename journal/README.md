@@ -7,6 +7,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
 - [lanes](lanes.md): batches that outlive rounds against the segment stream, and the plan for their integration.
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
+- [simulator-seeds](simulator-seeds.md): scenarios judged over many seeds, narrow links, and an adversary of the locking rules.
 - [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
 
 ## Consensus and recovery

@@ -20,6 +20,8 @@ Sending link queries only to neighbors that were heard recently shortened one of
 
 ## Scripted scenarios that fail on other seeds
 
+The seeds and the two tests of seeds in this section are those of release 5.1. [Scenarios now run on several seeds](simulator-seeds.md), with other schedules.
+
 | Scenario | Result | What the trace shows |
 |---|---|---|
 | `TestFaultyProposersDoNotShrinkTheBlocksOfOthers/withhold_block`, seeds 3 and 10 | p99 of 10.4 and 10.9 s, against 10 s | In seed 3, three heights in a row fail round 0, under a protocol version without suspensions. The next blocks take the whole backlog, 13,396 payments in one, so none is shrunk |

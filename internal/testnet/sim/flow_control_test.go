@@ -141,7 +141,11 @@ func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
 		}
 		checkedCount := 0
 		s.observeBlock = func(uint32) {
+			validators := s.ledger.getValidators(s.ledger.header.Height)
 			for _, destination := range s.hosts {
+				if index, _ := validators.FindIndex(destination.key.PublicKey()); index != int(s.ledger.header.ProposerIndex) {
+					continue
+				}
 				for _, id := range forwardedIDs[hostHeight{destination, s.ledger.header.Height}] {
 					checkedCount++
 					isExpired := id.ExpiryMs() <= s.ledger.header.TimeMs

@@ -55,7 +55,7 @@ func TestOutdatedStatusDoesNotExcludeValidator(t *testing.T) {
 				s.scheduleAfter(testCase.checkDelay, func() { liveCount = countLivePeers(s.hosts[0]) })
 			})
 			runScenario(t, s)
-			require.Equal(t, 3, liveCount)
+			require.Equal(t, 3, liveCount, "a peer is not live")
 		})
 	}
 }

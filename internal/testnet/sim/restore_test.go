@@ -50,14 +50,15 @@ func TestValidatorWithRestoredBlocksServesNoOldState(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
 		s := newScenario(t, 5, func(p *plan) { p.powers[0], p.faultsEndAt = 100, 60*time.Second })
 		restored := s.hosts[0]
-		s.scheduleAt(45*time.Second, func() {
-			require.EqualValues(t, 50, s.ledger.system.Validators.TotalPower())
+		// The change to equal powers can be proposed as late as 45 s.
+		scheduleWhen(s, func() bool { return s.now >= 45*time.Second && s.ledger.system.Validators.TotalPower() == 50 }, func() {
 			s.killHost(restored, 0)
 			requireNoError(restored.disk.RemoveAll(config.BlocksDirectory(homeDirectory)))
 			requireNoError(restored.disk.RemoveAll(config.StateDirectory(homeDirectory)))
 			s.replaceDisk(restored, restored.disk)
 		})
 		runScenario(t, s)
+		require.Positive(t, restored.lostHeight)
 		require.True(t, restored.process.replica.GetStatus().IsCurrent)
 	})
 }

@@ -14,6 +14,7 @@ var scenarioByMutation = map[string]string{
 	"commit_before_stale_flag":            "TestCommitWaitsUntilTheStaleFlagIsDurable",
 	"fence_in_flight_ignored":             "TestHandshakeReplyShowsAFenceThatIsInFlight",
 	"suspensions_ignored":                 "TestFaultyProposersAreSuspended",
+	"votes_never_resent":                  "TestNearQuorumWaitsForTheLastPrevote",
 	"minority_suspends_proposer":          "TestFaultyValidatorsSuspendNoCorrectOne",
 }
 
