@@ -21,6 +21,8 @@ type Limits interface {
 	GetFloodThreshold() int
 	GetVerificationWindow() int
 	IsOverloaded() bool
+	IsLinkLimited() bool
+	CanRequestCredit() bool
 }
 
 // Config holds the dependencies of the components of this package.

@@ -20,6 +20,9 @@ const backlogTimeout = 5 * time.Second
 // slowLinkPullDelay replaces pullInterval on a slow link, where one shard can take that long. It leaves a reply 1 s of the round.
 const slowLinkPullDelay = 1500 * time.Millisecond
 
+// pacedPullDelay replaces pullInterval if this node's uplink is paced. The shards then probably wait in the queues of their relays.
+const pacedPullDelay = pullInterval + maxUploadBacklog
+
 // Pull is the retry state of a request for missing data of a block. The zero value is due at once.
 type Pull struct {
 	nextAt       time.Duration
@@ -103,6 +106,9 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal, hasSlowL
 	// While shards arrive, the link is the limit, and a pull would put copies ahead of the rest.
 	if stalledAt := set.progressAt + pullInterval; set.progressAt != 0 && now < stalledAt {
 		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
+	}
+	if pullAt := max(proposed.ReceivedAt, set.progressAt) + pacedPullDelay; a.store.link.isPaced() && now < pullAt {
+		return effect.WakeAt(pullAt)
 	}
 	slowDelay := slowLinkPullDelay << min(proposed.segmentPull.attemptCount, 2)
 	if pullAt := max(proposed.ReceivedAt, set.progressAt) + slowDelay; hasSlowLink && now < pullAt {

@@ -29,6 +29,14 @@ func (fixedLimits) GetBlockLimit(uint64, time.Duration) int { return 3000 }
 func (fixedLimits) GetForwardLimit() int                    { return 10 }
 func (fixedLimits) GetVerificationWindow() int              { return math.MaxInt }
 func (fixedLimits) IsOverloaded() bool                      { return false }
+func (fixedLimits) IsLinkLimited() bool                     { return false }
+func (fixedLimits) CanRequestCredit() bool                  { return true }
+
+type linkLimits struct{ fixedLimits }
+
+func (linkLimits) GetForwardLimit() int   { return 100 }
+func (linkLimits) IsLinkLimited() bool    { return true }
+func (linkLimits) CanRequestCredit() bool { return false }
 
 type overloadedLimits struct{ fixedLimits }
 
@@ -39,6 +47,10 @@ func (overloadedLimits) IsOverloaded() bool         { return true }
 type fixedProposers struct{ isOutranked bool }
 
 func (fixedProposers) IsProposerChosen() bool { return true }
+
+func (fixedProposers) ChooseProposer(view *peers.View, _ uint32) *peers.Peer {
+	return view.At(view.Len() - 1)
+}
 
 func (p fixedProposers) IsAccepted(_ *peers.View, _ uint32, index uint16) bool {
 	return index == 1 && !p.isOutranked
@@ -127,6 +139,9 @@ func TestForwarderScripts(t *testing.T) {
 				var cutoffs []pacemaker.Cutoff
 				for offset, name := range a.GetStrings("proposers") {
 					slot := pacemaker.Slot{Proposer: n.GetPeer(name), Height: n.Current.Height() + uint64(offset)}
+					if offset == 0 {
+						slot.Round = uint32(a.GetInt("round"))
+					}
 					cutoffs = append(cutoffs, pacemaker.Cutoff{Slot: slot, At: time.Duration(slot.Height) * time.Second})
 				}
 				n.RecordEffects(f.Advance(n.Now, cutoffs))
@@ -135,6 +150,7 @@ func TestForwarderScripts(t *testing.T) {
 			"credit": func(a consensustest.Arguments) {
 				f.HandleCredit(n.GetPeer(a.GetString("from")), wire.Credit{Height: a.GetHeight(), Count: uint32(a.GetInt("count"))})
 			},
+			"limit-link":    func(consensustest.Arguments) { f.config.Limits = linkLimits{} },
 			"empty-outline": func(consensustest.Arguments) { n.RecordEffects(f.HandleContents(n.Now, ContentsKnown{})) },
 			"lose-messages": func(a consensustest.Arguments) { f.HandleLoss(n.GetPeer(a.GetString("to"))) },
 			"adopt": func(a consensustest.Arguments) {
@@ -173,6 +189,9 @@ func TestBuilderScripts(t *testing.T) {
 				}
 				n.RecordEffects(append(effects, assembler.AdvanceSegments(n.Now, false)...))
 			},
+			"pace": func(a consensustest.Arguments) {
+				n.Printf("%d units/s", assembler.SetUplinkRate(a.GetInt("bytes-per-second")))
+			},
 			"overload": func(consensustest.Arguments) { b.config.Limits = overloadedLimits{} },
 			"plan": func(consensustest.Arguments) {
 				n.RecordEffects(b.PlanBlock(n.Now, n.Chain.Head(), closed.Payload, closed.TimeMs, 1))
@@ -192,6 +211,7 @@ func TestAssemblerScripts(t *testing.T) {
 		proposers := &fixedProposers{}
 		assembler, segments := NewAssembler(newConfig(n), proposers), map[string]proposedSegment{}
 		commands := consensustest.Commands{
+			"pace":             func(consensustest.Arguments) { assembler.SetUplinkRate(1 << 20) },
 			"outrank-proposer": func(consensustest.Arguments) { proposers.isOutranked = true },
 			"segment": func(a consensustest.Arguments) {
 				proposer := a.GetString("proposer")

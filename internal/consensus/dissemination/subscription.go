@@ -1,7 +1,10 @@
 package dissemination
 
 import (
+	"slices"
+
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -12,8 +15,8 @@ import (
 // A restarted validator replays about this many blocks while the shards of one arrive.
 const maxShardLag = 8
 
-// listShardRecipients returns the validators to which this node relays a shard of the proposer.
-func listShardRecipients(view *peers.View, proposerIndex uint16) []protocol.PublicKey {
+// listShardRecipients returns the validators to which this node relays shard, in order.
+func (a *Assembler) listShardRecipients(view *peers.View, shard *broadcast.Shard) []protocol.PublicKey {
 	recipients, headHeight := make([]protocol.PublicKey, 0, view.Len()), view.Self().Status().Height
 	for _, key := range view.OtherKeys() {
 		index, _ := view.Validators().FindIndex(key)
@@ -21,8 +24,20 @@ func listShardRecipients(view *peers.View, proposerIndex uint16) []protocol.Publ
 		// The height is unknown from the start of a session or a tunnel until its first status.
 		status := validator.Status()
 		isBehind := validator.Supports(wire.CapabilityArrival) && status.Versions != nil && status.Height+maxShardLag < headHeight
-		if index != int(proposerIndex) && !isBehind {
+		if index != int(shard.Header.ProposerIndex) && !isBehind {
 			recipients = append(recipients, key)
+		}
+	}
+	if !a.store.link.isPaced() {
+		return recipients
+	}
+	// In a common order, all shards would reach one downlink at once, and the last recipient would wait for whole bursts.
+	start := len(recipients) * int(shard.Index) / len(shard.Header.Relays)
+	recipients = slices.Concat(recipients[start:], recipients[:start])
+	// The next proposer's link also carries the forwarded batches. If it votes late, others take it for dead and propose too.
+	if nextProposer := a.proposers.ChooseProposer(view.PredictNext(), 0); nextProposer != nil {
+		if index := slices.Index(recipients, nextProposer.Key()); index > 0 {
+			recipients[0], recipients[index] = recipients[index], recipients[0]
 		}
 	}
 	return recipients

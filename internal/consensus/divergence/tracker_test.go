@@ -24,9 +24,11 @@ import (
 // anyProposer accepts every proposer.
 type anyProposer struct{}
 
-func (anyProposer) IsProposerChosen() bool                       { return true }
-func (anyProposer) IsAccepted(*peers.View, uint32, uint16) bool  { return true }
-func (anyProposer) IsPlausible(*peers.View, uint32, uint16) bool { return true }
+func (anyProposer) IsProposerChosen() bool { return true }
+
+func (anyProposer) ChooseProposer(*peers.View, uint32) *peers.Peer { return nil }
+func (anyProposer) IsAccepted(*peers.View, uint32, uint16) bool    { return true }
+func (anyProposer) IsPlausible(*peers.View, uint32, uint16) bool   { return true }
 
 // fixture is a Tracker with the components that it reads.
 type fixture struct {

@@ -27,6 +27,8 @@ type Commit struct {
 type Controller struct {
 	current   *peers.View
 	estimator capacityEstimator
+	// linkCapacity is what the uplink carries in one block interval.
+	linkCapacity int
 	// roundLimit bounds the block of a later round of the current height.
 	roundLimit int
 	// retryLimit bounds every block from a round that its voters or this node's block failed until a proposer's block commits.
@@ -46,7 +48,7 @@ type Controller struct {
 
 // NewController returns a Controller with the initial limits. BeginHeight must precede any event.
 func NewController() *Controller {
-	return &Controller{estimator: newCapacityEstimator(), retryLimit: unlimited}
+	return &Controller{estimator: newCapacityEstimator(), linkCapacity: unlimited, retryLimit: unlimited}
 }
 
 // BeginHeight sets the validators that share the next block.

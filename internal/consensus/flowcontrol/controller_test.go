@@ -18,6 +18,7 @@ func TestScripts(t *testing.T) {
 			"block-limit": func(consensustest.Arguments) {
 				n.Printf("block=%d guaranteed=%d", c.GetBlockLimit(n.Current.Height(), time.Second), c.GetGuaranteedCount())
 			},
+			"link": func(a consensustest.Arguments) { c.SetLinkRate(a.GetInt("rate"), a.GetDuration("interval")) },
 			"proposer-limits": func(a consensustest.Arguments) {
 				blockLimit, count := c.GetCapacity(), a.GetInt("count")
 				n.Printf("stream=%d cutoff=%d credit=%d", ComputeStreamLimit(blockLimit, a.GetDuration("time-left")),

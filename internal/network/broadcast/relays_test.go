@@ -73,3 +73,18 @@ func TestComputeDataShardCountAddsNoExcessRedundancy(t *testing.T) {
 		require.Equal(t, expected, computeDataShardCount(149, relayCount))
 	}
 }
+
+func TestBalancedRelaysOfABlockShareItsShardsEvenly(t *testing.T) {
+	const height, segmentCount = 9, 7
+	live := listIndexes(149)
+	shardCounts := make([]int, len(live))
+	for sequence := range uint64(segmentCount) {
+		relays, dataShardCount := SelectBalancedRelays(live, height*MaxSegments+sequence, 300<<10)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(relays))), MaxRelays)
+		require.InDelta(t, ComputeRedundancy(len(live)), float64(len(relays))/float64(dataShardCount), 1e-9)
+		for _, relay := range relays {
+			shardCounts[relay]++
+		}
+	}
+	require.Equal(t, 1, slices.Max(shardCounts)-slices.Min(shardCounts))
+}

@@ -46,7 +46,7 @@ const (
 	Unlimited = 0
 	// A paced grant lasts grantDuration at the current rate, within these sizes.
 	grantDuration                = 4 * time.Millisecond
-	minGrantBytes, maxGrantBytes = 4 << 10, 256 << 10
+	minGrantBytes, maxGrantBytes = 4 << 10, 250 << 10
 	// maxBurstDuration of unused rate may be sent at once, which makes up for a late timer.
 	maxBurstDuration = 15 * time.Millisecond
 )

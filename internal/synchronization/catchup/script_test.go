@@ -76,7 +76,7 @@ func TestServerScripts(t *testing.T) {
 			"request-state-changes": func(a consensustest.Arguments) {
 				n.RecordEffects(s.ServeStateChanges(n.Now, getSender(n, a), wire.StateChangesRequest{Index: uint32(a.GetInt("index"))}, n.GetBlock("a")))
 			},
-			"charge": func(a consensustest.Arguments) { s.chargeReply(n.Now, getSender(n, a), a.GetInt("mib")<<20) },
+			"charge": func(a consensustest.Arguments) { s.replies.chargeReply(n.Now, getSender(n, a), a.GetInt("mib")<<20) },
 		}}
 	})
 }

@@ -196,7 +196,7 @@ func (f *fleet) flushMessageCounts() {
 		}
 	}
 	busiest := slices.MaxFunc(f.hosts, func(a, b *host) int { return cmp.Compare(a.uplink.getBacklog(), b.uplink.getBacklog()) })
-	f.addTimelineEntry("   sent by the mean validator: %v; longest uplink backlog: %s", means, busiest.uplink.getBacklog().Round(time.Millisecond))
+	f.addTimelineEntry("   sent by the mean validator: %v; longest uplink backlog: %s%s", means, busiest.uplink.getBacklog().Round(time.Millisecond), f.describePacing())
 	clear(f.messageCounts)
 }
 

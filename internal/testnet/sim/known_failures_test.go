@@ -70,11 +70,9 @@ var knownFailures = map[string][]knownFailure{
 		{"a round fails", 4, 40},
 	},
 	"TestNarrowLinksCarryALoadThatFitsThem": {
-		{"the goodput collapses", 40, 40},
-		{"p99 exceeds the limit", 40, 40},
-		{"no payment settles", 27, 40},
-		{"transfers are sent again", 39, 40},
-		{"transfers are executed again", 19, 40},
+		{"the goodput collapses", 15, 20},
+		{"p99 exceeds the limit", 19, 20},
+		{"transfers are sent again", 7, 20},
 	},
 	"TestNetworkCommitsWhatASlowLinkCarries": {
 		{"the throughput is too low", 1, 40},

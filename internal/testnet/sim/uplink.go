@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/network/sendqueue"
@@ -159,5 +161,21 @@ func (p *process) GetUplinkRate() int {
 	if p.host.uplink.bitRate == 0 {
 		return sendqueue.Unlimited
 	}
-	return p.sendQueue.controller.GetRate()
+	// The replica divides this by the sizes of simulated transactions.
+	return p.sendQueue.controller.GetRate() / TransactionWeight
+}
+
+// describePacing returns nothing unless a process paces its uplink.
+func (s *simulation) describePacing() string {
+	var mbits []int
+	for _, target := range s.hosts {
+		if target.process != nil && target.process.GetUplinkRate() != sendqueue.Unlimited {
+			mbits = append(mbits, target.process.sendQueue.controller.GetRate()*8/1e6)
+		}
+	}
+	if len(mbits) == 0 {
+		return ""
+	}
+	slices.Sort(mbits)
+	return fmt.Sprintf("; %d paced at %d to %d Mbit/s, median %d", len(mbits), mbits[0], mbits[len(mbits)-1], mbits[len(mbits)/2])
 }

@@ -30,6 +30,7 @@ var edits = []edit{
 	scaleConstant("consensus/dissemination", "minSegmentCount", "/"),
 	scaleConstant("consensus/dissemination", "maxUnverifiedCount", "/"),
 	scaleConstant("network/broadcast", "MaxSegmentSize", "/"),
+	scaleConstant("network/broadcast", "minBalancedBytesPerRelay", "/"),
 	scaleConstant("synchronization/catchup", "maxWindowSize", "/"),
 	scaleConstant("synchronization/catchup", "minBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "logBytesPerSecond", "/"),
