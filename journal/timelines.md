@@ -73,7 +73,7 @@ A histogram for each validator would be smaller, but gives the slowest validator
 
 `PayOnce` builds its own transactions, with random nonces, and before version 6 adds a cancel. Deriving the keys in the checker would repeat the SDK's mistakes, and would need a change for each format. The runner instead passes a signer that records the digests, and the checker relates calls by the trace's IDs. The same check ran unchanged across the activation of version 6. All calls with one ID go to one machine, so that the summaries need not list them; they still use different nodes' clients.
 
-With one validator of version 6 and the runner on three shared cores, one run held 25,000 calls a second with a p99 of 1.24 s. A call cost the runner 59 µs, of which the signature was 15. The model did not yet know version 6's formats, so that run did not pass the checker, and shows only the runner's capacity.
+With one validator of version 6 and the runner on the same three cores, one run under the checker held 25,000 calls a second for 10 s, with a p99 of 1.32 s. In a profile at 20,000, a call cost the runner 59 µs, of which the signature was 15.
 
 Still open: the runner sets no `CreatedAt`, so its records are permanent and count against a client's limit on state growth; and no trace line cancels an ID.
 
