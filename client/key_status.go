@@ -4,14 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 )
-
-// maxKeysPerCall is the API's limit for GetKeyStatuses.
-const maxKeysPerCall = 128
 
 // KeyStatus is the proven status of an idempotency key.
 type KeyStatus struct {
@@ -31,12 +27,6 @@ type KeyStatus struct {
 	hasOtherClosedKeys bool
 }
 
-// provenRange is a key range with the block after which it had that value.
-type provenRange struct {
-	record.KeyEntries
-	block *protocol.CertifiedHeader
-}
-
 // GetKeyStatus returns the status of an idempotency key of the paying account.
 // It needs no history, so every node can prove it at any later time. Like
 // GetBalance, it reflects everything that this client has returned.
@@ -48,43 +38,26 @@ func (c *Client) GetKeyStatus(ctx context.Context, account protocol.Address, key
 	return statuses[0], nil
 }
 
-// GetKeyStatuses is GetKeyStatus for any number of keys, in their order. It makes
-// one call for every 128 key ranges, so the statuses can be of different blocks.
+// GetKeyStatuses is GetKeyStatus for any number of keys, in their order. It may
+// make several calls, so the statuses can be of different blocks.
 func (c *Client) GetKeyStatuses(ctx context.Context, account protocol.Address, keys []protocol.IdempotencyKey, options ...Option) ([]KeyStatus, error) {
-	var firstKeys []protocol.IdempotencyKey
-	rangeIndexes := map[protocol.IdempotencyKey]int{}
+	if len(keys) == 0 {
+		return []KeyStatus{}, nil
+	}
 	for index, key := range keys {
 		if err := key.Validate(); err != nil {
 			return nil, fmt.Errorf("keys[%d]: %w", index, err)
 		}
-		firstKey := getFirstKeyOfRange(key)
-		if _, isListed := rangeIndexes[firstKey]; !isListed {
-			rangeIndexes[firstKey] = len(firstKeys)
-			firstKeys = append(firstKeys, firstKey)
-		}
 	}
-	ranges := make([]provenRange, 0, len(firstKeys))
-	for len(ranges) < len(firstKeys) {
-		page := firstKeys[len(ranges):min(len(ranges)+maxKeysPerCall, len(firstKeys))]
-		err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
-			fetched, err := c.fetchKeyRanges(ctx, e, account, page)
-			ranges = append(ranges, fetched...)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	reader := rangeReader{client: c, account: account, keys: keys, statuses: make([]KeyStatus, len(keys))}
+	if err := reader.readStatuses(ctx, options); err != nil {
+		return nil, err
 	}
-	statuses := make([]KeyStatus, len(keys))
-	for index, key := range keys {
-		proven := &ranges[rangeIndexes[getFirstKeyOfRange(key)]]
-		statuses[index] = proven.buildStatus(key.Index)
-	}
-	return statuses, nil
+	return reader.statuses, nil
 }
 
-func (r *provenRange) buildStatus(index uint64) KeyStatus {
-	status := KeyStatus{Block: r.block, rangeStatus: r.Range.GetStatus(index)}
+func buildKeyStatus(r *record.KeyEntries, block *protocol.CertifiedHeader, index uint64) KeyStatus {
+	status := KeyStatus{Block: block, rangeStatus: r.Range.GetStatus(index)}
 	if status.Status, status.LastWriteHeight = r.GetStatus(index); index == 0 {
 		status.Record = r.Record
 	}
@@ -94,40 +67,4 @@ func (r *provenRange) buildStatus(index uint64) KeyStatus {
 		status.hasOtherClosedKeys = singleKeyRange != r.Range
 	}
 	return status
-}
-
-func getFirstKeyOfRange(key protocol.IdempotencyKey) protocol.IdempotencyKey {
-	key.Index -= key.Index % keyed.RangeSize
-	return key
-}
-
-// fetchKeyRanges returns the ranges of a non-empty prefix of keys, which must be in distinct ranges.
-func (c *Client) fetchKeyRanges(ctx context.Context, e *endpoint, account protocol.Address, keys []protocol.IdempotencyKey) ([]provenRange, error) {
-	var keyTexts []string
-	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
-		request := &nerovav1.GetKeyStatusesRequest{Address: account.String(), IdempotencyKeys: keyTexts, MinHeight: minHeight}
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetKeyStatuses, request)
-		// Each proof covers a range and the record beside it.
-		var proofs [][]byte
-		for _, proof := range response.GetProofs() {
-			proofs = append(proofs, proof, proof)
-		}
-		return response.GetCertifiedHeader(), proofs, err
-	}}
-	for _, key := range keys {
-		rangeKey := keyed.ComputeStateKey(account, key)
-		keyTexts, query.keys = append(keyTexts, key.String()), append(query.keys, rangeKey, record.FindStateKey(rangeKey))
-	}
-	answer, err := c.readCurrentState(ctx, e, query)
-	if err != nil {
-		return nil, err
-	}
-	ranges := make([]provenRange, len(answer.values)/2)
-	for index := range ranges {
-		if ranges[index].KeyEntries, err = record.DecodeKeyEntries(answer.values[2*index], answer.values[2*index+1]); err != nil {
-			return nil, fmt.Errorf("verify idempotency key %s: %w", keys[index], err)
-		}
-		ranges[index].block = answer.block
-	}
-	return ranges, nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,4 +89,39 @@ func TestKeyStatusResponseIsBoundedBesideLargeEntries(t *testing.T) {
 	request.IdempotencyKeys = slices.Repeat(request.GetIdempotencyKeys()[:1], maxKeysPerCall+1)
 	_, err = ledger.endpoints[0].service.GetKeyStatuses(t.Context(), request)
 	require.ErrorContains(t, err, "129 keys, expected 1 to 128")
+}
+
+// proofCounter counts the keys for which a node builds proofs.
+type proofCounter struct {
+	*apitest.Node
+	keyCount *atomic.Int64
+}
+
+func (c proofCounter) ProveKeys(ctx context.Context, keys []protocol.Hash, minHeight uint64) ([]*trie.Proof, *protocol.CertifiedHeader, error) {
+	c.keyCount.Add(int64(len(keys)))
+	return c.Node.ProveKeys(ctx, keys, minHeight)
+}
+
+func TestKeysOfOneLeafShareAProof(t *testing.T) {
+	t.Parallel()
+	const keyCount = 20_000
+	c, account, counter := newCluster(t, 0), protocol.Address{1}, new(atomic.Int64)
+	c.startNode(func(node *apitest.Node) api.Backend { return proofCounter{node, counter} })
+	keys, expected := make([]protocol.IdempotencyKey, keyCount), make([]keyed.Status, keyCount)
+	var writes []trie.Entry
+	for index := range keys {
+		keys[index].Series = protocol.Series{1, byte(index), byte(index >> 8)}
+		if index%7 < 2 {
+			expected[index] = keyed.Status(1 + index%7)
+			writes = append(writes, newKeyEntry(account, keys[index], expected[index]))
+		}
+	}
+	c.CommitBlock(apitest.BlockOptions{Writes: writes})
+	statuses, err := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}).GetKeyStatuses(t.Context(), account, keys)
+	require.NoError(t, err)
+	for index, status := range statuses {
+		require.Equal(t, expected[index], status.Status, index)
+		require.NotNil(t, status.Block, index)
+	}
+	require.Less(t, counter.Load(), int64(keyCount/5))
 }

@@ -90,6 +90,8 @@ type paymentSet struct {
 	indexes []int
 	// keys parallels indexes.
 	keys []protocol.IdempotencyKey
+	// isDated parallels indexes in the set of payments of version 6.
+	isDated []bool
 }
 
 func (s *paymentSet) add(index int, key protocol.IdempotencyKey) {
@@ -121,6 +123,7 @@ func (c *Client) visitPayments(
 			continue
 		}
 		recorded.add(index, contents.Key)
+		recorded.isDated = append(recorded.isDated, contents.CreatedMs != 0)
 		if contents.ID == "" || !hasOnlyRecords {
 			keys := contents.ListClosingKeys()
 			for _, key := range keys[:len(keys)-1] {
@@ -168,18 +171,23 @@ func (c *Client) visitRecordedPayments(
 	if err != nil {
 		return err
 	}
-	ownStatuses, err := c.getKeyStatusesConcurrently(ctx, account, recorded.keys)
+	ownStatuses, err := c.GetKeyStatuses(ctx, account, recorded.keys)
 	if err != nil {
 		return err
 	}
 	var policy protocol.PaymentPolicy
 	var policyBlock *protocol.CertifiedHeader
 	for position, index := range recorded.indexes {
+		own := &ownStatuses[position]
+		if own.Status == keyed.StatusOpen && len(closedKeys) == 0 && !recorded.isDated[position] {
+			// The contents cannot matter, and the rows of a new file need not be decoded again.
+			visit(index, Resolution{Status: PaymentOpen, Block: own.Block}, payment.AccountKey{})
+			continue
+		}
 		contents, err := getPayment(index)
 		if err != nil {
 			return err
 		}
-		own := &ownStatuses[position]
 		status, consumed := contents.DecideStatus(own.Record, func(key payment.AccountKey) keyed.Status {
 			if key == (payment.AccountKey{Account: account, Key: contents.Key}) {
 				return own.Status
@@ -204,7 +212,7 @@ func (c *Client) visitRecordedPayments(
 func (c *Client) readClosedKeys(ctx context.Context, sets paymentSets) (map[payment.AccountKey]keyed.Status, error) {
 	closedKeys := map[payment.AccountKey]keyed.Status{}
 	for account, set := range sets {
-		statuses, err := c.getKeyStatusesConcurrently(ctx, account, set.keys)
+		statuses, err := c.GetKeyStatuses(ctx, account, set.keys)
 		if err != nil {
 			return nil, err
 		}

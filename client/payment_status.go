@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
@@ -113,7 +110,7 @@ func (c *Client) visitKeyedPayments(
 		}
 		keys[index] = contents.Key
 	}
-	statuses, err := c.getKeyStatusesConcurrently(ctx, account, keys)
+	statuses, err := c.GetKeyStatuses(ctx, account, keys)
 	if err != nil {
 		return err
 	}
@@ -175,33 +172,6 @@ func listMintRecipients(indexes []int, getPayment func(index int) (payment.Payme
 		}
 	}
 	return slices.Collect(maps.Keys(recipients))
-}
-
-// getKeyStatusesConcurrently adapts the number of concurrent calls, which would all time out together on a slow link.
-func (c *Client) getKeyStatusesConcurrently(ctx context.Context, account protocol.Address, keys []protocol.IdempotencyKey) ([]KeyStatus, error) {
-	const maxConcurrentCalls = 8
-	statuses := make([]KeyStatus, len(keys))
-	for nextIndex, callCount := 0, 1; nextIndex < len(keys); {
-		group, ctx := errgroup.WithContext(ctx)
-		startedAt, endIndex := time.Now(), min(nextIndex+callCount*maxKeysPerCall, len(keys))
-		for start := nextIndex; start < endIndex; start += maxKeysPerCall {
-			group.Go(func() error {
-				page, err := c.GetKeyStatuses(ctx, account, keys[start:min(start+maxKeysPerCall, endIndex)])
-				copy(statuses[start:], page)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return statuses, err
-		}
-		nextIndex = endIndex
-		if elapsed, timeout := time.Since(startedAt), c.config.computeCallTimeout(); elapsed < timeout/3 {
-			callCount = min(2*callCount, maxConcurrentCalls)
-		} else if elapsed >= timeout {
-			callCount = max(callCount/2, 1)
-		}
-	}
-	return statuses, nil
 }
 
 // keyConsumer is a successful payment.

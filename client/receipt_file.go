@@ -88,11 +88,14 @@ func WriteReceiptFile(output io.Writer, proof *ChainProof, groups iter.Seq2[Rece
 	stored.Assets = slices.DeleteFunc(slices.Clone(proof.Assets), AssetProof.revealsBalances)
 	w := codec.Writer(fmt.Sprintf(receiptFileMagic, stored.FormatVersion()))
 	w.Bytes(codec.Encode(&stored))
+	var frame codec.Writer
 	for group, err := range groups {
 		if err != nil {
 			return err
 		}
-		w.Bytes(codec.Encode(group))
+		frame = frame[:0]
+		group.EncodeTo(&frame)
+		w.Bytes(frame)
 		if _, err := output.Write(w); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 var errDisputedState = errors.New("the node sent a value without a proof, and no other listed node confirms it")
@@ -27,7 +28,9 @@ type stateAnswer struct {
 	block           *protocol.CertifiedHeader
 	certifiedHeader []byte
 	proofs, values  [][]byte
-	hasBareValue    bool
+	// verifiedProofs parallels values, and has nil for a bare value.
+	verifiedProofs []*trie.Proof
+	hasBareValue   bool
 }
 
 // readCurrentState returns e's answer if it is recent, reflects the verified height, and is proven or confirmed.
@@ -52,13 +55,29 @@ func (c *Client) fetchStateAnswer(ctx context.Context, e *endpoint, query stateQ
 		return answer, err
 	}
 	for index, proof := range answer.proofs {
-		value, isBare, err := c.verifier.verifyStateProof(proof, answer.block, query.keys[index])
+		key := &query.keys[index]
+		if previous := answer.findCoveringProof(query, index); previous != nil {
+			answer.values, answer.verifiedProofs = append(answer.values, previous.Leaf.FindValue(key)), append(answer.verifiedProofs, previous)
+			continue
+		}
+		value, verified, isBare, err := c.verifier.verifyStateProof(proof, answer.block, *key)
 		if err != nil {
 			return answer, err
 		}
-		answer.values, answer.hasBareValue = append(answer.values, value), answer.hasBareValue || isBare
+		answer.values, answer.verifiedProofs = append(answer.values, value), append(answer.verifiedProofs, verified)
+		answer.hasBareValue = answer.hasBareValue || isBare
 	}
 	return answer, nil
+}
+
+// findCoveringProof returns the verified proof before index, if that at index is equal and the two keys have its path.
+func (a *stateAnswer) findCoveringProof(query stateQuery, index int) *trie.Proof {
+	if index == 0 || a.verifiedProofs[index-1] == nil || !bytes.Equal(a.proofs[index-1], a.proofs[index]) {
+		return nil
+	} else if previous := a.verifiedProofs[index-1]; countCommonBits(&query.keys[index-1], &query.keys[index]) >= len(previous.Siblings) {
+		return previous
+	}
+	return nil
 }
 
 // confirmBareValues requires that a second node has the same values, unless they are proven. Reads must outlast

@@ -20,6 +20,8 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // throttledListener accepts connections in memory that send at most 320 KiB a second.
@@ -126,11 +128,12 @@ func TestBlockWhoseFirstPartIsIncompleteCountsAsArriving(t *testing.T) {
 type slowKeyService struct {
 	nerovav1connect.LedgerServiceClient
 	runningCount atomic.Int64
+	callCount    atomic.Int64
 	hasOverlap   atomic.Bool
 }
 
 func (s *slowKeyService) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
-	if s.runningCount.Add(1) > 1 {
+	if s.callCount.Add(1); s.runningCount.Add(1) > 1 {
 		s.hasOverlap.Store(true)
 	}
 	defer s.runningCount.Add(-1)
@@ -141,15 +144,21 @@ func (s *slowKeyService) GetKeyStatuses(ctx context.Context, request *nerovav1.G
 func TestKeyStatusCallsDoNotShareASlowLink(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.commitBlocks(1)
+	keys := make([]protocol.IdempotencyKey, 3*maxKeysPerCall)
+	var writes []trie.Entry
+	for index := range keys {
+		// A large neighbor gives each key a leaf, and so a proof, of its own.
+		keys[index].Series = protocol.Series{1, byte(index), byte(index >> 8)}
+		neighbor := keyed.ComputeStateKey(protocol.Address{1}, keys[index])
+		neighbor[protocol.HashSize-1]++
+		writes = append(writes, trie.Entry{Key: neighbor, Value: make([]byte, trie.MaxLeafSize/2)})
+	}
+	c.CommitBlock(apitest.BlockOptions{Writes: writes})
 	ledger := c.newClient(Config{HedgeDelay: 250 * time.Millisecond, RetryTimeout: time.Minute})
 	service := &slowKeyService{LedgerServiceClient: ledger.endpoints[0].service}
 	ledger.endpoints[0].service = service
-	keys := make([]protocol.IdempotencyKey, 3*maxKeysPerCall)
-	for index := range keys {
-		keys[index].Series[0] = 1
-	}
-	_, err := ledger.getKeyStatusesConcurrently(t.Context(), protocol.Address{1}, keys)
+	_, err := ledger.GetKeyStatuses(t.Context(), protocol.Address{1}, keys)
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, service.callCount.Load(), int64(3))
 	require.False(t, service.hasOverlap.Load())
 }

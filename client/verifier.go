@@ -130,7 +130,7 @@ func (v *verifier) verifyState(
 	if err != nil {
 		return nil, nil, err
 	}
-	value, _, err := v.verifyStateProof(message.GetProof(), block, key)
+	value, _, _, err := v.verifyStateProof(message.GetProof(), block, key)
 	return value, block, err
 }
 
@@ -145,20 +145,24 @@ func (v *verifier) verifyStateHeader(ctx context.Context, source *endpoint, enco
 var errUnprovenState = errors.New("the node sent a bare value, as it does if the token is limited to accounts; --trust-node-state or Config.TrustsNodeState accepts it")
 
 // verifyStateProof returns the value of key after block, which the caller has verified.
-func (v *verifier) verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key protocol.Hash) (value []byte, isBare bool, _ error) {
+// verified is nil unless the proof holds.
+func (v *verifier) verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key protocol.Hash) (value []byte, verified *trie.Proof, isBare bool, _ error) {
 	proof, err := codec.Decode(encoded, trie.ReadProof)
 	if err != nil {
-		return nil, false, fmt.Errorf("decode state proof: %w", err)
+		return nil, nil, false, fmt.Errorf("decode state proof: %w", err)
 	}
-	value, err = proof.Verify(block.Header.StateRoot, key)
-	if isRedacted := err != nil && len(proof.Siblings) == 0 && proof.Leaf.Validate() == nil; !isRedacted {
-		return value, false, err
-	} else if key == (protocol.Hash{}) {
-		return nil, false, nil // No entry has this key, which serves to fetch a header.
-	} else if !v.config.TrustsNodeState {
-		return nil, false, fmt.Errorf("%w: %w", trie.ErrInvalidProof, errUnprovenState)
+	switch value, err = proof.Verify(block.Header.StateRoot, key); {
+	case err == nil:
+		return value, proof, false, nil
+	case len(proof.Siblings) > 0 || proof.Leaf.Validate() != nil:
+		return nil, nil, false, err
+	case key == (protocol.Hash{}):
+		return nil, nil, false, nil // No entry has this key, which serves to fetch a header.
+	case !v.config.TrustsNodeState:
+		return nil, nil, false, fmt.Errorf("%w: %w", trie.ErrInvalidProof, errUnprovenState)
+	default:
+		return proof.Leaf.FindValue(&key), nil, true, nil
 	}
-	return proof.Leaf.FindValue(&key), true, nil
 }
 
 // verifyReceipt decodes a receipt of block, which the caller has verified.

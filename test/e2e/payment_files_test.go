@@ -30,14 +30,18 @@ func (p *payer) writeInvoices(name string, recipient protocol.Address, rowCount 
 	require.NoError(p.t, os.WriteFile(p.getPath(name), contents, 0o600))
 }
 
-// killAtRecord kills a run once the journal of payments.csv has the record with recordIndex.
-func (p *payer) killAtRecord(commandLine string, recordIndex int) {
-	command := p.newShell("exec " + commandLine)
-	require.NoError(p.t, command.Start())
+func (p *payer) waitForRecord(recordIndex int) {
 	require.Eventually(p.t, func() bool {
 		_, err := os.Stat(p.getPath(fmt.Sprintf("payments.csv.batch/%08d.record", recordIndex)))
 		return err == nil
 	}, waitTimeout, time.Millisecond)
+}
+
+// killAtRecord kills a run once the journal of payments.csv has the record with recordIndex.
+func (p *payer) killAtRecord(commandLine string, recordIndex int) {
+	command := p.newShell("exec " + commandLine)
+	require.NoError(p.t, command.Start())
+	p.waitForRecord(recordIndex)
 	require.NoError(p.t, command.Process.Kill())
 	_ = command.Wait() // It reports the signal.
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -238,6 +239,31 @@ func TestFileThatWasBegunBeforeActivationFinishesOnce(t *testing.T) {
 			require.Equal(t, rowCount+1, p.countResults("payments", "paid"))
 			p.requireFailure("cp payments.csv copy.csv; " + strings.Replace(payEarlier, "payments.csv", "copy.csv", 1))
 			require.Equal(t, fmt.Sprint(rowCount+1), p.getUnits(recipient, 0))
+		})
+	}
+}
+
+func TestRunningFileContinuesAcrossActivation(t *testing.T) {
+	t.Parallel()
+	const rowCount = 10_000
+	for _, migrates := range []bool{false, true} {
+		t.Run(fmt.Sprint("with migration: ", migrates), func(t *testing.T) {
+			t.Parallel()
+			p, recipient := startKeyedPayer(t), protocol.Address{1}
+			p.writeInvoices("payments.csv", recipient, rowCount)
+			command := p.newShell("exec " + payFileCommand + "payments.csv")
+			var output strings.Builder
+			command.Stdout, command.Stderr = &output, &output
+			require.NoError(t, command.Start())
+			p.waitForRecord(0)
+			require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+			if p.activateRecords(); migrates {
+				p.requireExitCode(0, "nerova account migrate --key treasury.key")
+			}
+			require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+			require.NoError(t, command.Wait(), &output)
+			require.Equal(t, rowCount, p.countResults("payments", "paid"))
+			require.Equal(t, fmt.Sprint(rowCount), p.getUnits(recipient, 0))
 		})
 	}
 }

@@ -27,6 +27,9 @@ const (
 
 const recordSuffix = ".record"
 
+// typicalReceiptSize is that of an entry of a client.ReceiptGroup.
+const typicalReceiptSize = 384
+
 // attempt is one signed transaction.
 type attempt struct {
 	instruction
@@ -253,7 +256,7 @@ func (j *journal) recordReceipts(entries []client.CommittedTransaction) error {
 			count++
 		}
 		if group := j.selectOwnReceipts(entries[:count]); len(group) > 0 {
-			w := codec.Writer{recordReceipts}
+			w := append(make(codec.Writer, 0, len(group)*typicalReceiptSize), recordReceipts)
 			group.EncodeTo(&w)
 			if err := j.appendRecord(w); err != nil {
 				return err

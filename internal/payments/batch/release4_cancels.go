@@ -32,7 +32,7 @@ var errKeyConsumed = errors.New("a payment has consumed the key")
 // closeKeys returns no error once each of keys is canceled or consumed. It returns the keys that it found consumed.
 func (b *Batch) closeKeys(ctx context.Context, keys []protocol.IdempotencyKey, signCancels signCancelsFunc) (consumed []protocol.IdempotencyKey, _ error) {
 	for idleCount := 0; len(keys) > 0; {
-		chunk := keys[:min(b.pacer.getChunkSize(maxInFlight), len(keys))]
+		chunk := keys[:min(b.pacer.getChunkSize(minInFlight), len(keys))]
 		cancels, err := signCancels(ctx, chunk)
 		if err != nil {
 			return consumed, err

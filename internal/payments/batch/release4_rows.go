@@ -159,8 +159,8 @@ func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
 // cancelRelease4Keys cancels the open keys of rows. Nodes admit each cancel by the account's balance of asset.
 func (b *Batch) cancelRelease4Keys(ctx context.Context, rows []*Row, asset protocol.AssetID) error {
 	var paidTwice errorList
-	for start := 0; start < len(rows); start += maxInFlight {
-		consumed, err := b.cancelRelease4Chunk(ctx, rows[start:min(start+maxInFlight, len(rows))], asset,
+	for start := 0; start < len(rows); start += minInFlight {
+		consumed, err := b.cancelRelease4Chunk(ctx, rows[start:min(start+minInFlight, len(rows))], asset,
 			fmt.Sprintf("Canceling the paid rows' keys of release 4: %d of %d done", start, len(rows)))
 		if err := cmp.Or(err, b.findDoublePayments(ctx, consumed, &paidTwice)); err != nil {
 			return errors.Join(paidTwice.joinErrors(), fmt.Errorf("the paid rows' keys of release 4 were not all canceled; running the command again retries that: %w", err))

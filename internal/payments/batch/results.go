@@ -1,9 +1,12 @@
 package batch
 
 import (
+	"bytes"
 	"encoding/csv"
 	"io"
+	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
 	"nerova.example/ledger/internal/platform/csvfile"
@@ -48,17 +51,30 @@ func (b *Batch) describeRow(row *Row) RowReport {
 	return report
 }
 
+// writeResults formats parts of the rows concurrently.
 func (b *Batch) writeResults(output io.Writer) error {
+	const partRowCount = 4096
 	_, err := io.WriteString(output, resultHeader)
-	table := csv.NewWriter(output)
-	for index := 0; index < len(b.rows) && err == nil; index++ {
-		err = table.Write(b.formatResult(&b.rows[index]))
+	parts := make([]bytes.Buffer, runtime.GOMAXPROCS(0))
+	for rows := b.rows; len(rows) > 0 && err == nil; {
+		var group sync.WaitGroup
+		for index := range parts {
+			partRows := rows[:min(partRowCount, len(rows))]
+			rows = rows[len(partRows):]
+			group.Go(func() {
+				table := csv.NewWriter(&parts[index])
+				for rowIndex := range partRows {
+					_ = table.Write(b.formatResult(&partRows[rowIndex])) // A buffer accepts every write.
+				}
+				table.Flush()
+			})
+		}
+		group.Wait()
+		for index := 0; index < len(parts) && err == nil; index++ {
+			_, err = parts[index].WriteTo(output)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	table.Flush()
-	return table.Error()
+	return err
 }
 
 func (b *Batch) formatResult(row *Row) []string {

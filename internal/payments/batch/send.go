@@ -18,10 +18,13 @@ import (
 const (
 	// chunkSize bounds the transactions signed at once, and the entries per journal record.
 	chunkSize = 4096
-	// maxInFlight is below the capacity of a block, so other clients keep a share.
-	maxInFlight      = 8 * chunkSize
-	validity         = 2 * time.Minute
-	progressInterval = time.Second
+	// The transactions in flight are limited to the responses of the last windowIntervalCount progress intervals, so a
+	// slow network gets no long queue. maxInFlight is below the capacity of a block, so other clients keep a share.
+	minInFlight         = 8 * chunkSize
+	maxInFlight         = 24 * chunkSize
+	windowIntervalCount = 3
+	validity            = 2 * time.Minute
+	progressInterval    = time.Second
 )
 
 func (b *Batch) estimateTimeMs(ctx context.Context) uint64 {
@@ -88,7 +91,11 @@ type pipeline struct {
 	responses     chan response
 	progressDue   <-chan time.Time
 	inFlightCount int
-	unrecorded    []client.CommittedTransaction
+	// paidCount and failedCount are for the progress report.
+	paidCount, failedCount int
+	// responseCounts is that of the current progress interval, and then of the earlier ones.
+	responseCounts [windowIntervalCount]int
+	unrecorded     []client.CommittedTransaction
 	// expired holds the attempts that a node claims never executed.
 	expired []*attempt
 	// consumed holds the rows whose keys another transaction has consumed, until checkConflicts resolves them.
@@ -106,13 +113,14 @@ func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start
 		return err
 	}
 	p := pipeline{batch: b, responses: make(chan response, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
+	p.paidCount = b.countRows()[StatusPaid]
 	for start, end := 0, 0; start < count && p.err == nil; start = end {
 		var chunk []*attempt
 		end = min(start+b.pacer.getChunkSize(chunkSize), count)
 		if chunk, p.err = getChunk(start, end); p.err == nil {
 			err := p.submitAttempts(ctx, chunk)
 			p.err = cmp.Or(p.err, err)
-			p.collectResponses(maxInFlight - chunkSize)
+			p.collectResponses(p.computeWindowSize() - chunkSize)
 		}
 	}
 	p.collectResponses(0)
@@ -139,7 +147,16 @@ func signConcurrently[T any](count int, sign func(index int) (T, error)) ([]T, e
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions, err := p.batch.pacer.signChunk(len(attempts), func(index int) (*protocol.Transaction, error) { return p.batch.signAttempt(attempts[index]) })
+	var transactions []*protocol.Transaction
+	signed := make(chan error, 1)
+	go func() {
+		var err error
+		transactions, err = p.batch.pacer.signChunk(len(attempts), func(index int) (*protocol.Transaction, error) { return p.batch.signAttempt(attempts[index]) })
+		signed <- err
+	}()
+	// The responses change only attempts that are in flight, which the signers do not read.
+	p.collectResponses(p.inFlightCount - len(p.responses))
+	err := <-signed
 	if err != nil {
 		return err
 	} else if err := p.checkConflicts(ctx); err != nil {
@@ -171,18 +188,26 @@ func (p *pipeline) checkConflicts(ctx context.Context) error {
 	return nil
 }
 
+func (p *pipeline) computeWindowSize() (size int) {
+	for _, count := range p.responseCounts {
+		size += count
+	}
+	return min(max(size, minInFlight), maxInFlight)
+}
+
 // collectResponses returns once at most maxCount transactions are in flight.
 func (p *pipeline) collectResponses(maxCount int) {
 	for p.inFlightCount > maxCount {
 		select {
 		case received := <-p.responses:
 			p.inFlightCount--
+			p.responseCounts[0]++
 			p.applyResponse(received)
 		case <-p.progressDue:
+			copy(p.responseCounts[1:], p.responseCounts[:])
+			p.responseCounts[0] = 0
 			p.recordReceipts()
-			counts := p.batch.countRows()
-			p.batch.options.ReportProgress(fmt.Sprintf("%d of %d rows paid, %d failed, %d in flight",
-				counts[StatusPaid], len(p.batch.rows), counts[StatusFailed], p.inFlightCount))
+			p.batch.options.ReportProgress(fmt.Sprintf("%d of %d rows paid, %d failed, %d in flight", p.paidCount, len(p.batch.rows), p.failedCount, p.inFlightCount))
 		}
 	}
 }
@@ -191,10 +216,16 @@ func (p *pipeline) collectResponses(maxCount int) {
 func (p *pipeline) applyResponse(received response) {
 	switch {
 	case received.err == nil:
-		if code := received.Receipt.Result.Code; code == protocol.ResultKeyConsumed || code == protocol.ResultPaymentConflict {
+		switch received.Receipt.Result.Code {
+		case protocol.ResultSucceeded:
+			p.paidCount++
+		case protocol.ResultKeyConsumed, protocol.ResultPaymentConflict:
 			p.consumed = append(p.consumed, received.attempt.row)
-		} else if code == protocol.ResultMigrated {
+		case protocol.ResultMigrated:
 			p.err = cmp.Or(p.err, errMigrated)
+		case protocol.ResultAlreadyPaid, protocol.ResultKeyCanceled, protocol.ResultTooOld:
+		default:
+			p.failedCount++
 		}
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
 			p.recordReceipts()

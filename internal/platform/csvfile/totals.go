@@ -15,6 +15,9 @@ import (
 // totalLabelPattern captures the prefix of a subtotal and the asset in a label such as "Total (EUR):".
 var totalLabelPattern = regexp.MustCompile(`(?i)^(?:grand |(sub)[ -]?)?(?:totals?|sum)(?: amount)?(?: \(?([\w.-]+)\)?)? ?:?$`)
 
+// totalLabelStarts has the first three letters of each match of totalLabelPattern.
+var totalLabelStarts = []string{"gra", "sub", "sum", "tot"}
+
 // totalRow is a row that states a sum instead of a payment.
 type totalRow struct {
 	line       int
@@ -39,8 +42,11 @@ func findTotalLabel(cells []string, addressCell string) []string {
 }
 
 // isTotalLabel reports whether cell or its first one or two words are a total's label.
-// It skips the pattern for addresses and other long text, because it runs for every row.
+// It runs for every cell, so it skips the pattern for text that is long or has another start.
 func isTotalLabel(cell string) bool {
+	if len(cell) < 3 || !slices.ContainsFunc(totalLabelStarts, func(start string) bool { return strings.EqualFold(cell[:3], start) }) {
+		return false
+	}
 	isLabel := func(text string) bool { return len(text) <= protocol.HashSize && totalLabelPattern.MatchString(text) }
 	firstWord, rest, hasMoreWords := strings.Cut(cell, " ")
 	secondWord, _, _ := strings.Cut(rest, " ")

@@ -98,11 +98,17 @@ func isNumber(text string) bool {
 // spreadsheet still converts, to a date or a Boolean.
 var convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., 0-9]+)$`)
 
+// isConvertedWord runs for every cell of an output, so it skips the pattern for the starts that it cannot match.
+func isConvertedWord(text string) bool {
+	const starts = "tru fal jan feb mar apr may jun jul aug sep oct nov dec"
+	return len(text) > 3 && strings.Contains(starts, strings.ToLower(text[:3])) && convertedWordPattern.MatchString(text)
+}
+
 // EscapeText prefixes an apostrophe to text that a spreadsheet would evaluate
 // as a formula or convert to a number.
 func EscapeText(text string) string {
 	first, _ := utf8.DecodeRuneInString(text)
-	if text != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(text)) {
+	if text != "" && (!unicode.IsLetter(first) || isConvertedWord(text)) {
 		text = "'" + text
 	}
 	return EscapeFormulas(text)
