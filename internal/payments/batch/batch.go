@@ -114,6 +114,7 @@ func Open(input io.Reader, options Options) (*Batch, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, because %s is invalid:\n%w", options.Paths.PaymentFile, err)
 	}
+	b.journal.attemptsByKey = make(map[protocol.IdempotencyKey]*attempt, len(b.rows))
 	if !options.IsDryRun {
 		if err = options.FS.MkdirAll(options.Paths.StateDirectory); err != nil {
 			return nil, err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
@@ -69,7 +71,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 	assignKey := newIDParser()
 	var rows []Row
 	var invalid errorList
-	for parsed, err := range csvfile.ReadPayments(input, format) {
+	for parsed, err := range readAhead(csvfile.ReadPayments(input, format)) {
 		row := Row{paymentName: paymentName{parsed.ID, parsed.CreatedMs}, line: parsed.Line, instruction: instruction{
 			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
 		}}
@@ -93,6 +95,37 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 		return nil, errors.New("file has no row below its header")
 	}
 	return rows, nil
+}
+
+// readAhead parses rows on another goroutine, which has ended when the iteration returns.
+func readAhead(rows iter.Seq2[csvfile.Row, error]) iter.Seq2[csvfile.Row, error] {
+	type parsedRow struct {
+		row csvfile.Row
+		err error
+	}
+	return func(yield func(csvfile.Row, error) bool) {
+		const partSize = 1024
+		parts := make(chan []parsedRow, 4)
+		var isStopped atomic.Bool
+		go func() {
+			defer close(parts)
+			var part []parsedRow
+			for row, err := range rows {
+				if part = append(part, parsedRow{row, err}); isStopped.Load() {
+					return
+				} else if len(part) == partSize {
+					parts <- part
+					part = make([]parsedRow, 0, partSize)
+				}
+			}
+			parts <- part
+		}()
+		for part := range parts {
+			for index := 0; index < len(part) && !isStopped.Load(); index++ {
+				isStopped.Store(!yield(part[index].row, part[index].err))
+			}
+		}
+	}
 }
 
 // newIDParser returns a function that gives each row the key of its ID, which must be new.

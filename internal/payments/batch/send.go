@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// chunkSize bounds the transactions signed at once, and the entries per journal record.
+	// chunkSize is the result of computeChunkSize for minInFlight.
 	chunkSize = 4096
 	// The transactions in flight are limited to the responses of the last windowIntervalCount progress intervals, so a
 	// slow network gets no long queue. maxInFlight is below the capacity of a block, so other clients keep a share.
@@ -115,12 +115,15 @@ func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start
 	p := pipeline{batch: b, responses: make(chan response, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
 	p.paidCount = b.countRows()[StatusPaid]
 	for start, end := 0, 0; start < count && p.err == nil; start = end {
+		end = min(start+b.pacer.getChunkSize(p.computeChunkSize()), count)
+		// The capacity of responses covers the window, so no callback of the SDK blocks.
+		if p.collectResponses(p.computeWindowSize() - (end - start)); p.err != nil {
+			break
+		}
 		var chunk []*attempt
-		end = min(start+b.pacer.getChunkSize(chunkSize), count)
 		if chunk, p.err = getChunk(start, end); p.err == nil {
 			err := p.submitAttempts(ctx, chunk)
 			p.err = cmp.Or(p.err, err)
-			p.collectResponses(p.computeWindowSize() - chunkSize)
 		}
 	}
 	p.collectResponses(0)
@@ -195,6 +198,9 @@ func (p *pipeline) computeWindowSize() (size int) {
 	return min(max(size, minInFlight), maxInFlight)
 }
 
+// computeChunkSize bounds the transactions signed at once, and the entries of a journal record, each of which costs two fsyncs.
+func (p *pipeline) computeChunkSize() int { return p.computeWindowSize() / (minInFlight / chunkSize) }
+
 // collectResponses returns once at most maxCount transactions are in flight.
 func (p *pipeline) collectResponses(maxCount int) {
 	for p.inFlightCount > maxCount {
@@ -227,7 +233,7 @@ func (p *pipeline) applyResponse(received response) {
 		default:
 			p.failedCount++
 		}
-		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
+		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) >= p.computeChunkSize() {
 			p.recordReceipts()
 		}
 	case isExpiryClaim(received.err):
