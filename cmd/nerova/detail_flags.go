@@ -102,10 +102,16 @@ func (f *detailFlags) attachDetails(command *cobra.Command, ledger *client.Clien
 	}
 	if isRecorded, err := selectFormat(command, ledger, details); err != nil {
 		return nil, err
-	} else if isRecorded {
-		return payment.NewRecorded(operation, details)
+	} else if !isRecorded {
+		return prepareKeyedPayment(command, ledger, operation, sender, details)
 	}
-	return prepareKeyedPayment(command, ledger, operation, sender, details)
+	// The ledger knows only the co-signers who have signed for another account.
+	if transfer, isTransfer := operation.(protocol.Transfer); isTransfer {
+		if err := checkRecipientStatements(command, ledger, sender, map[protocol.Address][]protocol.IdempotencyKey{transfer.To: {details.SelectKey()}}); err != nil {
+			return nil, err
+		}
+	}
+	return payment.NewRecorded(operation, details)
 }
 
 // parsePaymentID returns the idempotency key of the value of --payment-id.

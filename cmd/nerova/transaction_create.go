@@ -161,10 +161,8 @@ func checkRecordedDraft(command *cobra.Command, ledger *client.Client, draft *of
 	}
 	if contents.Kind == "settlement" {
 		return nil
-	} else if err := checkDelegateFlag(command, ledger, contents.Account); err != nil || contents.Kind != "transfer" {
-		return err
 	}
-	return checkRecipientStatements(command, ledger, contents.Account, map[protocol.Address][]protocol.IdempotencyKey{*contents.Legs[0].To: {contents.Key}})
+	return checkDelegateFlag(command, ledger, contents.Account)
 }
 
 func parseFutureTime(flagName, text string, now time.Time) (timeMs uint64, err error) {

@@ -158,6 +158,20 @@ func TestCosignerWhoOmitsFromPaysNothingAgain(t *testing.T) {
 	require.Equal(t, "200", p.getUnits(recipient, 0))
 }
 
+func TestRecipientStatementStopsACosignerWhoHasNeverSigned(t *testing.T) {
+	t.Parallel()
+	const exitCodeUsage = 2
+	p, recipient, treasury := startPayer(t, latestRelease), protocol.Address{1}, loadgen.DeriveKey(0).PublicKey()
+	require.NoError(t, keyfile.Create(p.getPath("cosigner.key"), loadgen.DeriveKey(1)))
+	single := " --asset EUR --amount 1 --payment-id rent --to " + recipient.String()
+	p.requireExitCode(0, fmt.Sprintf("nerova account set-signers --key treasury.key --from %s --threshold 1 --signer %s --signer %s; nerova transfer --key treasury.key%s",
+		treasury.Address(), protocol.ChecksummedKey(treasury), protocol.ChecksummedKey(loadgen.DeriveKey(1).PublicKey()), single))
+	for _, arguments := range []string{single, " --file " + writeLines(t, "payment_id,to,asset,amount", "rent,"+recipient.String()+",EUR,1.00")} {
+		require.Contains(t, p.requireExitCode(exitCodeUsage, "nerova transfer --key cosigner.key"+arguments), "also signs for account "+treasury.Address().String())
+	}
+	require.Equal(t, "100", p.getUnits(recipient, 0))
+}
+
 func TestOrdersOfASettlementThatAreSubmittedAtOncePayOnce(t *testing.T) {
 	t.Parallel()
 	p, payers := startPayer(t, latestRelease), []protocol.PublicKey{loadgen.DeriveKey(0).PublicKey(), loadgen.DeriveKey(1).PublicKey()}
