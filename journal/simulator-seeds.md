@@ -19,7 +19,9 @@ All of the simulator drew from one generator, so one added or reordered call cha
 
 `TestShareVerdictsSeparateChanceFromChange` measures the error rates. The test first applied up to a share of one half. Near that share it decides slowly, and one scenario ran 64 seeds, so it now stops at a third. Its first report was true: with asynchronous signing, a burst during checkpoints was refused on 30 of 30 seeds, after 3 of 12.
 
-The shares come from seeds 0 to 39, the first 20 before the paced send queue and the others after it. Each further ten seeds still found about five more failing scenarios, so the table is incomplete, and other base seeds will meet failures that it lacks.
+The shares come from seeds 0 to 39, the first 20 before the paced send queue and the others after it. Each further ten seeds still found about five more failing scenarios, so the table is incomplete, and other base seeds can meet failures that it lacks.
+
+With that table, the suite passed on seeds 0 to 3, on those seeds with other streams for every link, timer, worker, signer and dial, and on seeds 1000 to 1003. Each of the three ran once, and took 1,500 to 1,650 CPU-seconds on a busy machine.
 
 Several checks were wrong instead of rare. Their set-up upgraded a validator in the middle of the measurement, let the workload empty an account, or took a legitimate second forward for an omission. Those scripts were corrected.
 
@@ -60,6 +62,8 @@ Random schedules had stopped catching `lock_ignored`. The likely reason is that 
 | 6 to 20 | `block_time_unchecked` 8, `vote_signature_unchecked` 8, `lock_forgotten_at_restart` 14, `divergence_never_reported` 17, `stale_record_replies` 18 |
 | 21 to 100 | `confirmation_without_support` 40, `handshake_without_catching_up` 49, `link_states_never_passed_on` 50, `packets_never_relayed` 50, `replay_protection_off` 53, `no_fence_after_lost_disk` 56, `disputes_ignored` 73 |
 | 101 to 3000 | `one_proposer_excludes_transactions` 146, `timeouts_of_a_third_not_joined` 147, `high_water_mark_ignored` 202, `current_without_probe` 300, `subset_of_forbidden_block_proposed` 654 |
+
+`copied_record_undetected` is unconfirmed. Its former version ignored only the inode, which the birth time made harmless, and ran seven minutes on three cores without a violation. The current version ran for 80 s on a busy machine, also without one.
 
 ## Not done
 
