@@ -33,6 +33,7 @@ var (
 	blockCount    = flag.Int("blocks", 40, "number of measured blocks")
 	warmUpCount   = flag.Int("warm-up", 300_000, "number of transfers before the measured blocks")
 	isUniform     = flag.Bool("uniform", false, "draw accounts uniformly instead of by Zipf's law")
+	hasIDs        = flag.Bool("ids", false, "give each transfer a payment ID and a reference; needs -version 6")
 	lateCount     = flag.Int("late", 0, "number of last segments that are executed one at a time, after all others together")
 	profilePath   = flag.String("cpuprofile", "", "`file` for a CPU profile")
 	// The default is frozen, so a kept genesis stays valid and builds can be compared by their last block.

@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/record"
 )
 
 // network is the chain of one validator.
@@ -93,7 +94,10 @@ func (n *network) drawKey() protocol.PublicKey {
 func (n *network) generateSegment(count int) protocol.Transactions {
 	head, transactions := n.Head(), make(protocol.Transactions, count)
 	for index := range transactions {
-		transfer := protocol.Transfer{To: n.drawKey().Address(), Amount: protocol.NewAmount(1 + n.random.Uint64N(1000))}
+		var transfer protocol.Operation = protocol.Transfer{To: n.drawKey().Address(), Amount: protocol.NewAmount(1 + n.random.Uint64N(1000))}
+		if *hasIDs {
+			transfer = record.Payment{Operation: transfer, Details: record.Details{ID: fmt.Sprintf("inv-%x", n.random.Uint64()), Reference: "Invoice of January 2027"}}
+		}
 		body := protocol.NewBody(head.System.Genesis, head.Header.TimeMs+120_000, n.random.Uint64(), transfer, n.drawKey())
 		transactions[index], _ = body.AttachSignatures(protocol.Signature{}) // It has one signer.
 	}

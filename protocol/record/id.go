@@ -2,11 +2,11 @@ package record
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 )
 
 // MaxIDLength is the greatest number of characters of a payment ID.
@@ -67,16 +67,15 @@ func DeriveKey(id string) protocol.IdempotencyKey {
 // DeriveRelease4Key returns the key with which release 4 paid id, whose letter case matters, and
 // reference. payload is the encoding of a transfer, mint, burn or settlement without details.
 func DeriveRelease4Key(id string, kind protocol.Kind, payload []byte, reference string) protocol.IdempotencyKey {
-	w := make(codec.Writer, 0, typicalHashInputSize)
-	w.Fixed([]byte(release4IDDomain))
-	w.Bytes([]byte(id))
-	w.Uint8(uint8(kind))
-	w.Bytes(payload)
-	w.Bytes([]byte(reference))
-	return hashToKey(w)
+	input := append(make([]byte, 0, typicalHashInputSize), release4IDDomain...)
+	input = append(binary.BigEndian.AppendUint32(input, uint32(len(id))), id...)
+	input = append(binary.BigEndian.AppendUint32(append(input, uint8(kind)), uint32(len(payload))), payload...)
+	input = append(binary.BigEndian.AppendUint32(input, uint32(len(reference))), reference...)
+	return hashToKey(input)
 }
 
-// typicalHashInputSize holds the contents of any transfer, so that hashing them allocates nothing.
+// typicalHashInputSize holds the contents of any transfer, so that hashing them allocates
+// nothing. The buffer of a codec.Writer would escape to the heap.
 const typicalHashInputSize = 448
 
 func hashToKey(input []byte) (key protocol.IdempotencyKey) {

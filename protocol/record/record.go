@@ -28,18 +28,15 @@ type Digest [24]byte
 // ComputeDigest returns the digest of a payment of account. payload is the encoding of its operation without
 // details. The digest ignores the order of a settlement's legs, the creation time and IsAccountExplicit.
 func ComputeDigest(account *protocol.Address, kind protocol.Kind, payload []byte, details *Details) Digest {
-	w := make(codec.Writer, 0, typicalHashInputSize)
-	w.Fixed(account[:])
-	w.Uint8(uint8(kind))
-	w.ShortBytes([]byte(details.ID))
-	w.ShortBytes([]byte(details.Reference))
-	w.Fixed(details.MessageDigest[:])
+	input := append(make([]byte, 0, typicalHashInputSize), account[:]...)
+	input = append(append(input, uint8(kind), uint8(len(details.ID))), details.ID...)
+	input = append(append(input, uint8(len(details.Reference))), details.Reference...)
+	input = append(input, details.MessageDigest[:]...)
 	if kind == settlement.Kind {
 		const countSize, legSize = 4, 2*len(protocol.Address{}) + 4 + protocol.AmountSize
 		payload = slices.Concat(payload[:countSize], slices.Concat(slices.SortedFunc(slices.Chunk(payload[countSize:], legSize), bytes.Compare)...))
 	}
-	w.Fixed(payload)
-	hash := protocol.ComputeHash(protocol.DomainPaymentContents, w)
+	hash := protocol.ComputeHash(protocol.DomainPaymentContents, append(input, payload...))
 	return Digest(hash[:])
 }
 
@@ -57,11 +54,8 @@ type Record struct {
 	CreatedMs, RetainedUntilMs uint64
 }
 
-// MaxSize is the size of the longest encoded Record.
-const MaxSize = 2 + 8 + len(Digest{}) + 8 + 8
-
 // EncodeTo implements codec.Encoder.
-func (r *Record) EncodeTo(w *codec.Writer) {
+func (r Record) EncodeTo(w *codec.Writer) {
 	w.Uint8(uint8(r.Status))
 	w.Bool(r.CreatedMs != 0)
 	w.Uint64(r.Height)

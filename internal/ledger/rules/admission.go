@@ -42,7 +42,13 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 	if err != nil {
 		return slices.Repeat([]Admission{{Refusal: protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)}}, len(transactions)), nil
 	}
-	definition.decodeSteps(system, transactions, func(index int, decoded step, refusal *protocol.Refusal) {
+	reduce := func(index int, instruction Instruction) Instruction {
+		if reducer, isReducer := instruction.(AdmissionReducer); isReducer {
+			instruction, admissions[index].Growth = reducer.ReduceForAdmission()
+		}
+		return instruction
+	}
+	definition.decodeSteps(system, transactions, reduce, func(index int, decoded step, refusal *protocol.Refusal) {
 		if signerReader, isSignerReader := decoded.instruction.(SignerReader); isSignerReader {
 			decoded.keys = append(decoded.keys, protocol.ComputeSignersKey(signerReader.FindSigningAccount(system)))
 		}
@@ -63,30 +69,31 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 			continue
 		}
 		if admission.Refusal = step.instruction.Admit(system, stepValues); admission.Refusal == nil {
-			admission.Growth = predictGrowth(system, step, stepValues, countedKeys)
+			admission.Growth.addPrediction(system, step, stepValues, countedKeys)
+		} else {
+			admission.Growth = Growth{}
 		}
 	}
 	return admissions, nil
 }
 
-// predictGrowth counts each funded entry of a batch once, because 256
+// addPrediction counts each funded entry of a batch once, because 256
 // consecutive idempotency keys share one entry.
-func predictGrowth(system *System, step step, values [][]byte, countedKeys map[protocol.Hash]bool) (growth Growth) {
+func (g *Growth) addPrediction(system *System, step step, values [][]byte, countedKeys map[protocol.Hash]bool) {
 	for keyIndex, key := range step.keys {
 		if values[keyIndex] != nil {
 			continue
 		}
 		switch entry := step.instruction.PredictEntry(system, keyIndex, values); {
 		case entry == FundedEntry && countedKeys[key]:
-			growth.SharedCount++
+			g.SharedCount++
 		case entry == FundedEntry:
-			growth.FundedCount++
+			g.FundedCount++
 			countedKeys[key] = true
 		case entry == UnfundedEntry:
-			growth.UnfundedCount++
+			g.UnfundedCount++
 		}
 	}
-	return growth
 }
 
 // HasFunds reports whether the state value of a balance, which may be nil, holds more than 0.

@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // Context is an instruction's access to the block in execution. A keyIndex is
@@ -148,6 +149,13 @@ func (c *Context) SetBalance(keyIndex int, amount, debited protocol.Amount) {
 // SetValue writes a value that is not a balance.
 func (c *Context) SetValue(keyIndex int, value []byte) {
 	c.accesses[keyIndex].after = c.overlay.storeValue(value)
+}
+
+// SetEncoded is SetValue for the encoding of value, which it writes in place.
+func SetEncoded[T codec.Encoder](c *Context, keyIndex int, value T) {
+	start := len(c.overlay.arena)
+	value.EncodeTo(&c.overlay.arena)
+	c.accesses[keyIndex].after = c.overlay.getSpanFrom(start)
 }
 
 // DeleteValue removes an entry that is not a balance.

@@ -77,6 +77,18 @@ type SignerReader interface {
 	FindSigningAccount(system *System) protocol.Address
 }
 
+// NetworkBinder is an Instruction whose keys depend on how its network began.
+type NetworkBinder interface {
+	// BindNetwork completes the decoding. A prepared instruction outlives blocks, so it may use only what never changes after the genesis.
+	BindNetwork(system *System)
+}
+
+// AdmissionReducer is an Instruction whose admission need not read all its keys.
+type AdmissionReducer interface {
+	// ReduceForAdmission returns the instruction that admission checks instead, and the growth that this omits.
+	ReduceForAdmission() (Instruction, Growth)
+}
+
 // SetOperation adds format to the table or replaces its decoder, without
 // affecting copies of the definition.
 func (d *Definition) SetOperation(format protocol.Format, decode Decoder) {

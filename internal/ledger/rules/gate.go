@@ -109,5 +109,8 @@ func (d *Definition) decodeInstruction(
 	if err := reader.Finish(); err != nil {
 		return nil, protocol.NewRefusal(protocol.RefusalMalformed, "transaction of kind %d: %v", format.Kind, err)
 	}
+	if binder, isBinder := instruction.(NetworkBinder); isBinder {
+		binder.BindNetwork(system)
+	}
 	return instruction, nil
 }

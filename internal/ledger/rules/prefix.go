@@ -103,7 +103,7 @@ func (d *Definition) findSteps(system *System, transactions protocol.Transaction
 			steps[start] = prepared.step
 			continue
 		}
-		d.decodeSteps(system, transactions[start:], func(index int, decoded step, refusal *protocol.Refusal) {
+		d.decodeSteps(system, transactions[start:], nil, func(index int, decoded step, refusal *protocol.Refusal) {
 			if steps[start+index] = decoded; refusal != nil {
 				err = cmp.Or(err, fmt.Errorf("transaction %d: %w", firstIndex+start+index, refusal))
 			}

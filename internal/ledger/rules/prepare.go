@@ -34,7 +34,7 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 	}
 	scope := &preparationScope{definition: definition, genesis: system.Genesis}
 	preparations := make([]preparation, len(transactions))
-	return definition.decodeSteps(system, transactions, func(index int, decoded step, refusal *protocol.Refusal) {
+	return definition.decodeSteps(system, transactions, nil, func(index int, decoded step, refusal *protocol.Refusal) {
 		if refusal == nil {
 			preparations[index] = preparation{step: decoded, scope: scope}
 			transactions[index].Attachment().Store(&preparations[index])
@@ -50,7 +50,10 @@ func ReleasePreparations(transactions protocol.Transactions) {
 }
 
 // decodeSteps calls use once for each transaction, with its step or its refusal, and returns the keys of all steps.
-func (d *Definition) decodeSteps(system *System, transactions protocol.Transactions, use func(int, step, *protocol.Refusal)) []protocol.Hash {
+// replace, unless nil, selects the instruction of a step from the decoded one.
+func (d *Definition) decodeSteps(
+	system *System, transactions protocol.Transactions, replace func(int, Instruction) Instruction, use func(int, step, *protocol.Refusal),
+) []protocol.Hash {
 	var reader codec.Reader
 	var keyList protocol.KeyList
 	keyList.Grow(typicalKeyCount * len(transactions))
@@ -59,6 +62,9 @@ func (d *Definition) decodeSteps(system *System, transactions protocol.Transacti
 		if instruction, refusal := d.decodeInstruction(&reader, system, transactions[index], signer); refusal != nil {
 			use(index, step{}, refusal)
 		} else {
+			if replace != nil {
+				instruction = replace(index, instruction)
+			}
 			instruction.AddKeys(&keyList)
 			instructions[index] = instruction
 		}

@@ -44,7 +44,20 @@ func (w *walker) findWindow(visited *visit) window {
 	return window{start, (int(w.locations[visited.entryEnd-1].end) + trie.StripeSize - 1) / trie.StripeSize * trie.StripeSize}
 }
 
+// isUntouched reports whether all keys of a visit are absent and stay so, as do most that a payment ID only reads.
+func (w *walker) isUntouched(visited *visit) bool {
+	for index := visited.entryStart; index < visited.entryEnd; index++ {
+		if located := w.locations[index]; located.end > located.start || len(w.entries[index].Value) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (p *patcher) prefetchLeaf(leaf *pendingNode, visited *visit) {
+	if p.isUntouched(visited) {
+		return
+	}
 	if prefetch.Bytes(leaf.hashes); leaf.frame == 0 {
 		prefetch.Bytes(leaf.contents)
 		return
@@ -57,6 +70,10 @@ func (p *patcher) prefetchLeaf(leaf *pendingNode, visited *visit) {
 // parent, and otherwise makes the leaf dirty, which empties the delta. The result
 // lacks its hash until finishLeaves.
 func (p *patcher) patchLeaf(current *patch, previous *pendingNode, visited *visit, freeSize int) {
+	if p.isUntouched(visited) {
+		current.result = previous.child
+		return
+	}
 	firstOffset, result := int(p.locations[visited.entryStart].start), &current.result
 	deltas, size, isEncoded := append(p.deltas, previous.child.delta...).
 		appendWrites(previous.contents, firstOffset, p.getEntries(visited), p.view.store.hasOverlayFormat.Load())

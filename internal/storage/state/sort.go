@@ -15,8 +15,15 @@ import (
 // of every batch. Keys are hashes, so a counting sort by their leading bits leaves
 // about one key per bucket to compare.
 func sortIndexes(count int, getKey func(index int32) *protocol.Hash) []int32 {
+	return sortIndexesFrom(0, count, getKey)
+}
+
+// sortIndexesFrom requires that the keys share their first byteOffset bytes.
+func sortIndexesFrom(byteOffset, count int, getKey func(index int32) *protocol.Hash) []int32 {
 	bitCount := bits.Len(uint(count))
-	getBucket := func(index int32) uint64 { return binary.BigEndian.Uint64(getKey(index)[:]) >> (64 - bitCount) }
+	getBucket := func(index int32) uint64 {
+		return binary.BigEndian.Uint64(getKey(index)[byteOffset:]) >> (64 - bitCount)
+	}
 	offsets := make([]int32, 1<<bitCount+1)
 	for index := range int32(count) {
 		offsets[getBucket(index)+1]++
@@ -32,12 +39,32 @@ func sortIndexes(count int, getKey func(index int32) *protocol.Hash) []int32 {
 	}
 	start := int32(0)
 	for _, end := range offsets {
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], func(a, b int32) int { return bytes.Compare(getKey(a)[:], getKey(b)[:]) })
+		if bucket := sorted[start:end]; len(bucket) > 1 {
+			sortBucket(byteOffset, bucket, getKey)
 		}
 		start = end
 	}
 	return sorted
+}
+
+// sortBucket counts a large bucket again by its first differing byte. The flags and the signers of all accounts fall into one.
+func sortBucket(byteOffset int, bucket []int32, getKey func(index int32) *protocol.Hash) {
+	const minCountedSize, maxByteOffset = 64, protocol.HashSize - 8
+	sharedSize := byteOffset
+	if len(bucket) >= minCountedSize {
+		first := getKey(bucket[0])
+		for sharedSize < maxByteOffset && !slices.ContainsFunc(bucket, func(index int32) bool { return getKey(index)[sharedSize] != first[sharedSize] }) {
+			sharedSize++
+		}
+	}
+	if sharedSize == byteOffset {
+		slices.SortFunc(bucket, func(a, b int32) int { return bytes.Compare(getKey(a)[:], getKey(b)[:]) })
+		return
+	}
+	unsorted := slices.Clone(bucket)
+	for rank, position := range sortIndexesFrom(sharedSize, len(bucket), func(position int32) *protocol.Hash { return getKey(unsorted[position]) }) {
+		bucket[rank] = unsorted[position]
+	}
 }
 
 // countLeftEntries returns how many of the sorted entries, whose keys share depth

@@ -5,7 +5,6 @@ import (
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 )
@@ -127,9 +126,7 @@ func (c *claim) checkOpenID(context *rules.Context, firstKeyIndex int) protocol.
 func (c *claim) close(context *rules.Context, firstKeyIndex int, closed record.Record) {
 	if c.hasID {
 		closed.Height = context.Height
-		w := make(codec.Writer, 0, record.MaxSize)
-		closed.EncodeTo(&w)
-		context.SetValue(firstKeyIndex+c.getRecordOffset(), w)
+		rules.SetEncoded(context, firstKeyIndex+c.getRecordOffset(), closed)
 		return
 	}
 	status := keyed.StatusConsumed
@@ -153,6 +150,6 @@ func readKeyStatus(context *rules.Context, keyIndex int, index uint64) keyed.Sta
 func closeOpenKey(context *rules.Context, keyIndex int, index uint64, status keyed.Status) {
 	if keyRange := rules.DecodeValue(context, keyIndex, keyed.DecodeKeyRange); keyRange.GetStatus(index) == keyed.StatusOpen {
 		keyRange.CloseKey(index, status, context.Height)
-		context.SetValue(keyIndex, codec.Encode(&keyRange))
+		rules.SetEncoded(context, keyIndex, &keyRange)
 	}
 }

@@ -14,13 +14,17 @@ import (
 )
 
 // recordedPayment is a payment that closes its claim if it succeeds. Its keys are those of
-// operation, those of the claim and, with an ID, the key range of release 4.
+// operation, those of the claim and, if readsRelease4Key, the key range of release 4.
 type recordedPayment struct {
 	operation rules.Instruction
 	claim
-	digest         record.Digest
-	release4Series protocol.Series
-	isCircular     bool
+	digest record.Digest
+	// These four fields determine the key of release 4.
+	kind             protocol.Kind
+	payload          []byte
+	id, reference    string
+	readsRelease4Key bool
+	isCircular       bool
 	// sender spares a payment of one account the allocation of a list.
 	sender [1]protocol.Address
 }
@@ -48,14 +52,23 @@ func decodePayment(r *codec.Reader, from origin, plain protocol.Format) rules.In
 	p.claim = newClaim(from, accounts, &details)
 	if p.hasID {
 		p.digest = record.ComputeDigest(&p.owner, plain.Kind, payload, &details)
-		p.release4Series = record.DeriveRelease4Key(details.ID, plain.Kind, payload, details.Reference).Series
+		p.kind, p.payload, p.id, p.reference = plain.Kind, payload, details.ID, details.Reference
 	}
 	return p
 }
 
+// BindNetwork spares a read of a random leaf on a network that no client of release 4 has used.
+func (p *recordedPayment) BindNetwork(system *rules.System) {
+	p.readsRelease4Key = p.hasID && !system.PaymentPolicy.HasOnlyRecords
+}
+
+func (p *recordedPayment) deriveRelease4Key() protocol.IdempotencyKey {
+	return record.DeriveRelease4Key(p.id, p.kind, p.payload, p.reference)
+}
+
 // countOperationKeys returns the index of the claim's first key among keyCount.
 func (p *recordedPayment) countOperationKeys(keyCount int) int {
-	if p.hasID {
+	if p.readsRelease4Key {
 		keyCount--
 	}
 	return keyCount - p.countKeys()
@@ -64,8 +77,8 @@ func (p *recordedPayment) countOperationKeys(keyCount int) int {
 func (p *recordedPayment) AddKeys(keys *protocol.KeyList) {
 	p.operation.AddKeys(keys)
 	p.addKeys(keys)
-	if p.hasID {
-		keyed.AddStateKey(keys, &p.sender[0], protocol.IdempotencyKey{Series: p.release4Series})
+	if p.readsRelease4Key {
+		keyed.AddStateKey(keys, &p.sender[0], p.deriveRelease4Key())
 	}
 }
 
@@ -76,12 +89,24 @@ func (p *recordedPayment) DescribeKey(keyIndex int) string {
 	case offset < p.countKeys():
 		return p.describeKey(offset)
 	default:
-		return fmt.Sprintf("idempotency key %s of %s", protocol.IdempotencyKey{Series: p.release4Series}, p.sender[0])
+		return fmt.Sprintf("idempotency key %s of %s", p.deriveRelease4Key(), p.sender[0])
 	}
 }
 
 func (p *recordedPayment) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
 	return p.operation.Admit(system, values[:p.countOperationKeys(len(values))])
+}
+
+// ReduceForAdmission lets the usual payment cost admission no more reads than its operation. It takes the record for new.
+func (p *recordedPayment) ReduceForAdmission() (rules.Instruction, rules.Growth) {
+	switch {
+	case !p.hasID || p.isCircular || len(p.addresses) > p.accountCount:
+		return p, rules.Growth{}
+	case p.createdMs != 0:
+		return p.operation, rules.Growth{}
+	default:
+		return p.operation, rules.Growth{FundedCount: 1}
+	}
 }
 
 // PredictEntry does not count a dated record, which is not permanent.
@@ -126,7 +151,7 @@ func (p *recordedPayment) checkClaim(context *rules.Context, firstKeyIndex int) 
 	}
 	stored, status := p.readStatus(context, firstKeyIndex)
 	release4Status := keyed.StatusOpen
-	if p.hasID {
+	if p.readsRelease4Key {
 		release4Status = readKeyStatus(context, context.CountKeys()-1, 0)
 	}
 	switch hasRecord := p.hasID && stored.Status == record.StatusPaid; {
