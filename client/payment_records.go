@@ -195,12 +195,13 @@ func (c *Client) visitRecordedPayments(
 			return closedKeys[key]
 		})
 		// The watermark never decreases, so one that is read after the records is at least that of their pruning.
-		if status == PaymentOpen && contents.CreatedMs != 0 && policyBlock == nil {
+		needsWatermark := contents.NeedsWatermark(status, own.Record)
+		if needsWatermark && policyBlock == nil {
 			if policy, policyBlock, err = c.GetPaymentPolicy(ctx); err != nil {
 				return fmt.Errorf("read the payment policy: %w", err)
 			}
 		}
-		if status == PaymentOpen && policyBlock != nil && policy.IsTooOld(contents.CreatedMs, policyBlock.Header.TimeMs) {
+		if needsWatermark && policy.IsTooOld(contents.CreatedMs, policyBlock.Header.TimeMs) {
 			status = PaymentUnknown
 		}
 		visit(index, Resolution{Status: status, Block: own.Block, RecordHeight: own.Record.Height}, consumed)

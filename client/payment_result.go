@@ -97,6 +97,9 @@ func (c *Client) resolveFromState(ctx context.Context, result PaymentResult, con
 	}
 	if isPaid := resolution.Status == PaymentPaid || resolution.Status == PaymentConflict; isPaid || resolution.Status == PaymentConsumed {
 		result.Resolution = resolution
+	} else if resolution.Status == PaymentUnknown {
+		result.Resolution = resolution
+		return result, ErrPaymentTooOld
 	} else if result.Status != PaymentCanceled {
 		// The record that the receipt saw has been pruned.
 		result.Status = PaymentConsumed

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"math"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -42,12 +43,11 @@ func (p PaymentPolicy) IsTooOld(createdMs, timeMs uint64) bool {
 }
 
 // FindLastPayableMs returns the last block time at which createdMs is not below the watermark, or 0.
-// createdMs must be at most MaxCreationLeadMs after some block's time, so that the sum cannot overflow.
 func (p PaymentPolicy) FindLastPayableMs(createdMs uint64) uint64 {
 	if createdMs < p.MinCreatedMs {
 		return 0
 	}
-	return createdMs + p.GetRetentionMs()
+	return createdMs + min(p.GetRetentionMs(), math.MaxUint64-createdMs)
 }
 
 // EncodeTo implements codec.Encoder.

@@ -45,7 +45,7 @@ func (p Payment) ListClosingKeys() (keys []AccountKey) {
 
 // DecideStatus returns the status of p from the record of its key and the statuses of ListClosingKeys. If a payment has
 // succeeded, it also returns the key that it consumed. If p has no legs, StatusPaid says nothing about the contents.
-// StatusOpen holds only if the creation time is not below the watermark.
+// The caller must then apply NeedsWatermark.
 func (p Payment) DecideStatus(stored record.Record, getStatus func(AccountKey) keyed.Status) (_ Status, consumed AccountKey) {
 	if p.ID != "" && stored.Status == record.StatusPaid {
 		if len(p.Legs) > 0 && stored.Digest != p.ComputeDigest() {
@@ -63,6 +63,12 @@ func (p Payment) DecideStatus(stored record.Record, getStatus func(AccountKey) k
 		}
 	}
 	return status, consumed
+}
+
+// NeedsWatermark reports whether status holds only while p's creation time is not below the watermark, and is otherwise
+// StatusUnknown: p may then be paid, and its record pruned before the ID was paid or canceled again.
+func (p Payment) NeedsWatermark(status Status, stored record.Record) bool {
+	return p.CreatedMs != 0 && (status == StatusOpen || status == StatusCanceled || status == StatusConflict && stored.CreatedMs != p.CreatedMs)
 }
 
 // UsesKeyOf reports whether a success of p consumes p.Key under account.

@@ -123,7 +123,10 @@ func TestSDKPaysThroughRecords(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrPaymentTooOld)
 		require.Equal(t, client.PaymentUnknown, result.Status)
 	}
-	requireStatus(t, p.ledger, client.PaymentUnknown, old)
+	// Neither does a later payment or cancel of the ID show that the old payment is unpaid.
+	for _, old.ID = range []string{old.ID, "fee", rent.ID} {
+		requireStatus(t, p.ledger, client.PaymentUnknown, old)
+	}
 	require.Equal(t, "10", p.getUnits(recipient, 0))
 }
 

@@ -300,12 +300,21 @@ func runDatedRecords(s *scenario) {
 		require.NotZero(s.t, s.readRecord(recordPayer, id), id)
 	}
 
+	conflicting := newDatedTransfer("old", oldMs)
+	conflicting.Reference = "R"
+	s.addTransaction(protocol.ResultPaymentConflict, conflicting, payer)
+	s.addTransaction(succeeded, newIDTransfer("oldest", 2), payer)
+	s.addTransaction(protocol.ResultTooOld, newDatedTransfer("oldest", startMs-retentionMs), payer)
+	s.addTransaction(protocol.ResultTooOld, newDatedTransfer("dated-cancel", startMs-retentionMs), payer)
+	s.addTransaction(protocol.ResultTooOld, record.Cancel{Details: record.Details{ID: "dated-cancel", CreatedMs: startMs - retentionMs}}, payer)
+	s.commitBlock("a later record of its ID does not make a payment that is too old read as unpaid", setTime(startMs+1001))
+
 	s.addPropose(protocol.ResultInvalidParameters, 0, protocol.SetPaymentRetention{RetentionMs: protocol.MinPaymentRetentionMs - 1})
 	s.addPropose(protocol.ResultInvalidParameters, 0, protocol.SetPaymentRetention{RetentionMs: protocol.MaxPaymentRetentionMs + 1})
 	s.addApprovedProposal(protocol.SetPaymentRetention{RetentionMs: protocol.MaxPaymentRetentionMs})
-	s.addTransaction(protocol.ResultTooOld, newDatedTransfer("oldest", startMs-retentionMs), payer)
 	s.addPrune(succeeded, validator, "old")
-	s.commitBlock("a longer retention does not lower the watermark", setTime(startMs+1001))
+	s.addTransaction(protocol.ResultTooOld, newDatedTransfer("old", oldMs), payer)
+	s.commitBlock("a longer retention does not lower the watermark", setTime(startMs+1002))
 	require.Zero(s.t, s.readRecord(recordPayer, "old"))
 
 	s.addApprovedProposal(protocol.SetPaymentRetention{RetentionMs: shortRetentionMs})

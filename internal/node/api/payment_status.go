@@ -70,7 +70,7 @@ func encodePaymentStatus(contents payment.Payment, keys []payment.AccountKey, pr
 	}
 	status, _ := contents.DecideStatus(stored, func(key payment.AccountKey) keyed.Status { return statuses[key] })
 	policy, err := codec.Decode(proven.values[len(keys)], protocol.ReadPaymentPolicy)
-	if status == payment.StatusOpen && policy.IsTooOld(contents.CreatedMs, header.TimeMs) {
+	if contents.NeedsWatermark(status, stored) && policy.IsTooOld(contents.CreatedMs, header.TimeMs) {
 		status = payment.StatusUnknown
 	}
 	return &nerovav1.GetPaymentStatusResponse{

@@ -56,10 +56,12 @@ func (c *cancel) Apply(context *rules.Context) protocol.ResultCode {
 		return protocol.ResultAccountRequired
 	}
 	c.markDelegates(context, authorityKeyCount)
-	switch _, status := c.readStatus(context, authorityKeyCount); status {
-	case keyed.StatusConsumed:
+	switch _, status := c.readStatus(context, authorityKeyCount); {
+	case status == keyed.StatusConsumed:
 		return protocol.ResultKeyConsumed
-	case keyed.StatusCanceled:
+	case c.isTooOld(context):
+		return protocol.ResultTooOld
+	case status == keyed.StatusCanceled:
 		return protocol.ResultSucceeded
 	default:
 		// The record is permanent whatever the creation time. A failure discards it.

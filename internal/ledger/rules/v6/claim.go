@@ -101,7 +101,13 @@ func (c *claim) readStatus(context *rules.Context, firstKeyIndex int) (stored re
 	return stored, keyed.StatusOpen
 }
 
-// checkOpenID fails an ID that seems open, but may be paid in a way that readStatus cannot see.
+// isTooOld reports whether the record of a payment with the claim's creation time may have been pruned. The
+// ID may since have been paid or canceled again, so no result may then say that this payment is unpaid.
+func (c *claim) isTooOld(context *rules.Context) bool {
+	return c.createdMs != 0 && context.IsTimeAfter(context.GetSystem().PaymentPolicy.FindLastPayableMs(c.createdMs))
+}
+
+// checkOpenID fails an open ID that cannot be closed yet.
 func (c *claim) checkOpenID(context *rules.Context, firstKeyIndex int) protocol.ResultCode {
 	switch policy := context.GetSystem().PaymentPolicy; {
 	case !c.hasID:
@@ -109,13 +115,8 @@ func (c *claim) checkOpenID(context *rules.Context, firstKeyIndex int) protocol.
 	// Release 4 may have paid the ID with other contents, or may pay it later.
 	case !policy.HasOnlyRecords && c.countMigrated(context, firstKeyIndex) < c.accountCount:
 		return protocol.ResultNotMigrated
-	case c.createdMs == 0:
-		return protocol.ResultSucceeded
 	case c.createdMs > protocol.MaxCreationLeadMs && !context.IsTimeAfter(c.createdMs-protocol.MaxCreationLeadMs-1):
 		return protocol.ResultTooNew
-	// The record of an earlier payment may be pruned.
-	case context.IsTimeAfter(policy.FindLastPayableMs(c.createdMs)):
-		return protocol.ResultTooOld
 	default:
 		return protocol.ResultSucceeded
 	}

@@ -157,10 +157,14 @@ func (p *recordedPayment) checkClaim(context *rules.Context, firstKeyIndex int) 
 	switch hasRecord := p.hasID && stored.Status == record.StatusPaid; {
 	case hasRecord && stored.Digest == p.digest:
 		return protocol.ResultAlreadyPaid
+	case hasRecord && stored.CreatedMs != p.createdMs && p.isTooOld(context):
+		return protocol.ResultTooOld
 	case hasRecord:
 		return protocol.ResultPaymentConflict
 	case status == keyed.StatusConsumed || release4Status == keyed.StatusConsumed:
 		return protocol.ResultKeyConsumed
+	case p.isTooOld(context):
+		return protocol.ResultTooOld
 	case status == keyed.StatusCanceled || release4Status == keyed.StatusCanceled:
 		return protocol.ResultKeyCanceled
 	default:

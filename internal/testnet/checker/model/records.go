@@ -147,6 +147,10 @@ func (l *Ledger) lacksExplicitAccount(parties parties, details record.Details) b
 	return !parties.isDelegated && !details.IsAccountExplicit && l.accountFlags[parties.accounts[0]]&flagMarked != 0
 }
 
+func (l *Ledger) isOld(timeMs uint64, details record.Details) bool {
+	return details.CreatedMs != 0 && details.CreatedMs < l.policy.computeWatermark(timeMs)
+}
+
 // checkOpenKey returns the result of the checks that apply to a key that is still open.
 func (l *Ledger) checkOpenKey(timeMs uint64, parties parties, details record.Details) protocol.ResultCode {
 	switch {
@@ -154,8 +158,6 @@ func (l *Ledger) checkOpenKey(timeMs uint64, parties parties, details record.Det
 		return protocol.ResultNotMigrated
 	case details.CreatedMs > timeMs+maxClockLeadMs:
 		return protocol.ResultTooNew
-	case details.CreatedMs != 0 && details.CreatedMs < l.policy.computeWatermark(timeMs):
-		return protocol.ResultTooOld
 	default:
 		return protocol.ResultSucceeded
 	}
@@ -167,6 +169,8 @@ func (l *Ledger) executeRecorded(header *protocol.Header, parties parties, payme
 	var digest contentsDigest
 	if hasID {
 		digest = computeContentsDigest(parties.findOwner(), payment)
+	}
+	if hasID && !l.policy.hasOnlyRecords {
 		status = mergeStatuses(status, l.getKeyStatus(locateKey(parties.accounts[0], deriveRelease4Key(payment))))
 	}
 	switch {
@@ -174,10 +178,14 @@ func (l *Ledger) executeRecorded(header *protocol.Header, parties parties, payme
 		return protocol.ResultAccountRequired
 	case hasID && stored.status == keyConsumed && stored.digest == digest:
 		return protocol.ResultAlreadyPaid
+	case stored.status == keyConsumed && stored.createdMs != payment.CreatedMs && l.isOld(header.TimeMs, payment.Details):
+		return protocol.ResultTooOld
 	case hasID && stored.status == keyConsumed:
 		return protocol.ResultPaymentConflict
 	case status == keyConsumed:
 		return protocol.ResultKeyConsumed
+	case l.isOld(header.TimeMs, payment.Details):
+		return protocol.ResultTooOld
 	case status == keyCanceled:
 		return protocol.ResultKeyCanceled
 	}
@@ -209,6 +217,8 @@ func (l *Ledger) cancelRecorded(header *protocol.Header, parties parties, cancel
 		return protocol.ResultAccountRequired
 	case status == keyConsumed:
 		return protocol.ResultKeyConsumed
+	case l.isOld(header.TimeMs, cancel.Details):
+		return protocol.ResultTooOld
 	case status == keyOpen:
 		if code := l.checkOpenKey(header.TimeMs, parties, cancel.Details); code != protocol.ResultSucceeded {
 			return code
