@@ -1,11 +1,24 @@
 // The JSON form of the API in docs/api.md. The types describe an honest node's
 // responses; the client verifies them and treats any exception as that node's failure.
 import { once } from "node:events";
+import * as http from "node:http";
+import * as https from "node:https";
 import { Reader } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 
 const MAX_RESPONSE_BYTES = 64 << 20;
 const END_OF_STREAM_FLAG = 2;
+
+// The client has its own agents, because fetch takes these settings only from the whole process.
+const AGENT_OPTIONS = {
+  keepAlive: true,
+  // Closes an idle connection before common proxies do.
+  timeout: 30_000,
+  // Node.js abandons each address of a host but the last after this time. Its default
+  // of 250 ms is below the round trip to another continent.
+  autoSelectFamilyAttemptTimeout: 1_000,
+};
+const [HTTP_AGENT, HTTPS_AGENT] = [new http.Agent(AGENT_OPTIONS), new https.Agent(AGENT_OPTIONS)];
 
 export interface ReceiptMessage {
   entry_index?: string;
@@ -52,6 +65,7 @@ interface Responses {
   GetBalance: { proof?: { proof?: string; certified_header?: string } };
   GetState: Responses["GetBalance"];
   GetKeyStatuses: { statuses?: { proof_index?: number }[]; proofs?: string[]; certified_header?: string };
+  GetPaymentStatus: { proofs?: string[]; certified_header?: string };
   SubmitBatch: { outcomes?: Outcomes };
   WaitForReceipts: Responses["SubmitBatch"];
   GetStatement: {
@@ -120,27 +134,34 @@ export class NodeConnection {
     }
   }
 
-  async #post(method: string, contentType: string, body: RequestInit["body"]): Promise<Buffer> {
-    const response = await fetch(`${this.endpoint}/nerova.v1.LedgerService/${method}`, {
-      method: "POST",
-      headers: {
-        "Content-Type": contentType,
-        ...(this.token && { Authorization: `Bearer ${this.token}` }),
-      },
-      body,
-      redirect: "error",
-      signal: this.signal,
-    });
-    const responseBody = await readBody(response, this.signal).catch((error: unknown) => {
-      if (this.signal.aborted) this.reportPartialResponse?.();
-      throw error;
-    });
-    if (response.ok) return responseBody;
-    if (response.headers.get("Content-Type")?.includes("json"))
+  async #post(method: string, contentType: string, body: string | Buffer): Promise<Buffer> {
+    this.signal.throwIfAborted();
+    const url = new URL(`${this.endpoint}/nerova.v1.LedgerService/${method}`);
+    const [transport, agent] = url.protocol === "https:" ? [https, HTTPS_AGENT] : [http, HTTP_AGENT];
+    const headers = {
+      "Content-Type": contentType,
+      ...(this.token && { Authorization: `Bearer ${this.token}` }),
+    };
+    let response: http.IncomingMessage | undefined;
+    let responseBody: Buffer;
+    try {
+      response = await new Promise<http.IncomingMessage>((resolve, reject) =>
+        transport
+          .request(url, { method: "POST", agent, headers, signal: this.signal }, resolve)
+          .on("error", reject)
+          .end(body),
+      );
+      responseBody = await readBody(response);
+    } catch (error) {
+      if (response && this.signal.aborted) this.reportPartialResponse?.();
+      throw this.signal.aborted ? this.signal.reason : error;
+    }
+    if (response.statusCode === 200) return responseBody;
+    if (response.headers["content-type"]?.includes("json"))
       throw this.#createError(method, JSON.parse(responseBody.toString()));
     // A proxy answered, or a release that lacks the method.
-    const code = response.status === 404 ? "unimplemented" : "unavailable";
-    throw this.#createError(method, { code, message: `HTTP status ${response.status}` });
+    const code = response.statusCode === 404 ? "unimplemented" : "unavailable";
+    throw this.#createError(method, { code, message: `HTTP status ${response.statusCode}` });
   }
 
   #createError(method: string, error: { code: string; message?: string }): ApiError {
@@ -148,12 +169,10 @@ export class NodeConnection {
   }
 }
 
-async function readBody(response: Response, signal: AbortSignal): Promise<Buffer> {
+async function readBody(response: http.IncomingMessage): Promise<Buffer> {
   const chunks: Uint8Array[] = [];
   let byteCount = 0;
-  // The signal of fetch stops reaching the body once Node.js has garbage-collected the request.
-  const body = response.body?.pipeThrough(new TransformStream<Uint8Array, Uint8Array>(), { signal });
-  for await (const chunk of body ?? []) {
+  for await (const chunk of response) {
     byteCount += chunk.length;
     requireValid(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     chunks.push(chunk);

@@ -108,43 +108,48 @@ async function runRequest(
   const listPending = () => submissions.filter((submission) => !submission.outcome);
   const silentEndpoints = new Set<string>();
   let attemptCount = 0;
+  const runAttempt = async (node: NodeConnection): Promise<void> => {
+    if (
+      silentEndpoints.has(node.endpoint) &&
+      listPending().every((submission) => submission.awaitsConfirmation)
+    )
+      throw new Error(`${node.endpoint} did not answer`);
+    const needsHeader = attemptCount++ > 0 || pool.clock.estimateTimeMs() === undefined;
+    // A node of another network must fail here, not refuse the transactions.
+    await pool.getChain(node);
+    if (needsHeader) await pool.fetchLatestHeader(node).catch(ignoreApiError);
+    const { verified } = pool;
+    const pending = listPending();
+    const timeMs = pool.clock.estimateTimeMs();
+    silentEndpoints.add(node.endpoint);
+    const outcomes = await sendCopies(pool, node, pending, timeMs && timeMs + ADMISSION_WINDOW_MS).catch(
+      (error: unknown) => {
+        const parts = splitIntoRequests(pending, SMALL_REQUEST_FRACTION);
+        if (!(error instanceof AttemptTimeoutError) || parts.length === 1) throw error;
+        smallRequests = parts;
+      },
+    );
+    if (!outcomes) return;
+    reportResponse?.();
+    silentEndpoints.delete(node.endpoint);
+    for (const block of outcomes.blocks ?? []) await recordReceipts(pool, node, block, pending);
+    await recordRefusals(pool, node, outcomes, pending, verified);
+    const unresolved = listPending();
+    if (unresolved.length === 0) return;
+    const deniedIndexes = outcomes.refusals
+      ?.filter(({ code }) => code === "permission_denied")
+      .map(({ entry_index }) => Number(entry_index ?? 0));
+    const denied = new Set(deniedIndexes?.map((index) => pending[index]));
+    if (unresolved.every((submission) => denied.has(submission)))
+      throw new ApiError("permission_denied", `the token of ${node.endpoint} excludes the transactions`);
+    throw new Error(`${node.endpoint} returned no final outcome`);
+  };
+  const recordFailure = (error: unknown): never => {
+    for (const submission of submissions) submission.lastFailure = error;
+    throw error;
+  };
   const failure = await pool
-    .runWithFailover(async (node) => {
-      if (
-        silentEndpoints.has(node.endpoint) &&
-        listPending().every((submission) => submission.awaitsConfirmation)
-      )
-        throw new Error(`${node.endpoint} did not answer`);
-      const needsHeader = attemptCount++ > 0 || pool.clock.estimateTimeMs() === undefined;
-      // A node of another network must fail here, not refuse the transactions.
-      await pool.getChain(node);
-      if (needsHeader) await pool.fetchLatestHeader(node).catch(ignoreApiError);
-      const { verified } = pool;
-      const pending = listPending();
-      const timeMs = pool.clock.estimateTimeMs();
-      silentEndpoints.add(node.endpoint);
-      const outcomes = await sendCopies(pool, node, pending, timeMs && timeMs + ADMISSION_WINDOW_MS).catch(
-        (error: unknown) => {
-          const parts = splitIntoRequests(pending, SMALL_REQUEST_FRACTION);
-          if (!(error instanceof AttemptTimeoutError) || parts.length === 1) throw error;
-          smallRequests = parts;
-        },
-      );
-      if (!outcomes) return;
-      reportResponse?.();
-      silentEndpoints.delete(node.endpoint);
-      for (const block of outcomes.blocks ?? []) await recordReceipts(pool, node, block, pending);
-      await recordRefusals(pool, node, outcomes, pending, verified);
-      const unresolved = listPending();
-      if (unresolved.length === 0) return;
-      const deniedIndexes = outcomes.refusals
-        ?.filter(({ code }) => code === "permission_denied")
-        .map(({ entry_index }) => Number(entry_index ?? 0));
-      const denied = new Set(deniedIndexes?.map((index) => pending[index]));
-      if (unresolved.every((submission) => denied.has(submission)))
-        throw new ApiError("permission_denied", `the token of ${node.endpoint} excludes the transactions`);
-      throw new Error(`${node.endpoint} returned no final outcome`);
-    })
+    .runWithFailover((node) => runAttempt(node).catch(recordFailure))
     .catch((error: unknown) => error);
   if (smallRequests.length === 0)
     for (const submission of submissions) submission.outcome = submission.getFinalOutcome(failure);
@@ -183,7 +188,7 @@ async function recordReceipts(
   for (const entry of block.receipts ?? []) {
     const submission = submissions[Number(entry.entry_index ?? 0)];
     requireValid(submission, `receipt has unknown entry_index ${Number(entry.entry_index)}`);
-    submission.outcome = verifyReceiptMessage(entry, encodedHeader, header, submission.transactionId);
+    submission.recordReceipt(verifyReceiptMessage(entry, encodedHeader, header, submission.transactionId));
   }
 }
 

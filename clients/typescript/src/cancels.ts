@@ -1,8 +1,8 @@
-// What the account of an idempotency key needs to cancel that key.
+// What the account of a payment ID or an idempotency key needs to cancel it.
 import { readTypedKey } from "./decoding.js";
 import { decodeExactly, equalBytes, type Reader } from "./encoding.js";
 import { computeHash, deriveAddress, parseAddress, type Signer } from "./keys.js";
-import type { KeyedPayment } from "./payment-id.js";
+import type { Payment } from "./operations.js";
 import { computeAssetKey, computeBalanceKey } from "./state.js";
 
 const KIND_SIGNERS = 14;
@@ -39,7 +39,7 @@ function readSignerSet(reader: Reader): { threshold: number; publicKeys: Uint8Ar
  */
 export async function findCancelAsset(
   readState: StateReader,
-  { account, payment }: KeyedPayment,
+  { account, payment }: { account: string; payment: Payment },
 ): Promise<number | undefined> {
   if (payment.type === "settlement")
     return findHeldAsset(readState, account, new Set(payment.legs.map((leg) => leg.assetId)));
@@ -59,7 +59,7 @@ function isIssuer(account: string, encodedAsset: Uint8Array): boolean {
 }
 
 /** Returns an asset that account has held or issues, if possible one of preferredAssetIds. */
-async function findHeldAsset(
+export async function findHeldAsset(
   readState: StateReader,
   account: string,
   preferredAssetIds: Iterable<number>,

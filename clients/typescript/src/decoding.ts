@@ -1,23 +1,33 @@
 // Reads transactions back into operations.
 import { bytesToHex, decodeExactly, Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { readKey, SERIES_BYTES } from "./idempotency.js";
 import { computeHash, encodeTypedKey, formatAddress } from "./keys.js";
-import { HAS_KEY, HAS_REFERENCE, OPERATION_KINDS, type Operation } from "./operations.js";
+import {
+  HAS_KEY,
+  HAS_REFERENCE,
+  MAX_PAID_SERIES,
+  OPERATION_KINDS,
+  type Cancel,
+  type Operation,
+  type PaymentIdCancel,
+} from "./operations.js";
+import { MAX_REFERENCE_BYTES, readRecordDetails, RECORDS_VERSION, type Details } from "./record-details.js";
 import { computeTransactionId, KIND_DELEGATED, readBody } from "./transaction.js";
 
 const SIGNATURE_BYTES = 64;
 const MAX_LEGS = 16;
-const MAX_REFERENCE_BYTES = 140;
 const FORMAT_VERSIONS = {
-  transfer: [1, 2, 4],
-  mint: [1, 4],
-  burn: [1, 4],
-  settlement: [3, 4],
-  cancel: [4],
+  transfer: [1, 2, 4, 6],
+  mint: [1, 4, 6],
+  burn: [1, 4, 6],
+  settlement: [3, 4, 6],
+  cancel: [4, 6],
   setSigners: [4],
   freeze: [4],
   pause: [4],
   burnFrozen: [5],
+  migrate: [6],
 };
 
 export interface DecodedTransaction {
@@ -45,7 +55,7 @@ export function decodeTransaction(transaction: Uint8Array): DecodedTransaction {
   );
   const publicKeys = typedKeys.map((key) => decodeExactly(key, readTypedKey));
   const payloadReader = new Reader(payload);
-  const isDelegated = kind === KIND_DELEGATED && [4, 5].includes(formatVersion);
+  const isDelegated = kind === KIND_DELEGATED && [4, 5, 6].includes(formatVersion);
   const account = formatAddress(
     isDelegated ? payloadReader.readFixed(32) : computeHash("address", typedKeys[0]!),
   );
@@ -80,11 +90,12 @@ function readBoolean(reader: Reader): boolean {
   return value === 1;
 }
 
-function readDetails(reader: Reader, formatVersion: number) {
+function readDetails(reader: Reader, formatVersion: number): Details {
+  if (formatVersion === RECORDS_VERSION) return readRecordDetails(reader);
   const flags = formatVersion === 4 ? reader.readNumber(8) : formatVersion === 2 ? HAS_REFERENCE : 0;
   requireValid(flags <= (HAS_KEY | HAS_REFERENCE), `flags ${flags} has an unknown bit`);
-  const details: { idempotencyKey?: string; reference?: string } = {};
-  if (flags & HAS_KEY) details.idempotencyKey = readIdempotencyKey(reader);
+  const details: Details = {};
+  if (flags & HAS_KEY) details.idempotencyKey = readKey(reader);
   if (flags & HAS_REFERENCE)
     details.reference = Buffer.from(reader.readBytes(MAX_REFERENCE_BYTES)).toString();
   return details;
@@ -108,8 +119,20 @@ function readOperation(reader: Reader, formatVersion: number, kind: number): Ope
       const legs = reader.readList(MAX_LEGS, () => ({ from: readAddress(), ...readCredit() }));
       return { type, legs, ...readDetails(reader, formatVersion) };
     }
-    case "cancel":
-      return { type, idempotencyKey: readIdempotencyKey(reader), assetId: readAssetId() };
+    case "cancel": {
+      const details =
+        formatVersion === RECORDS_VERSION ? readRecordDetails(reader) : { idempotencyKey: readKey(reader) };
+      return { type, ...({ ...details, assetId: readAssetId() } as Cancel | PaymentIdCancel) };
+    }
+    case "migrate": {
+      const [assetId, isPartial] = [readAssetId(), readBoolean(reader)];
+      return {
+        type,
+        assetId,
+        isPartial,
+        paidSeries: reader.readList(MAX_PAID_SERIES, () => bytesToHex(reader.readFixed(SERIES_BYTES))),
+      };
+    }
     case "setSigners": {
       const threshold = reader.readNumber(8);
       const publicKeys = Array.from({ length: reader.readNumber(8) }, () => readTypedKey(reader));
@@ -124,8 +147,4 @@ function readOperation(reader: Reader, formatVersion: number, kind: number): Ope
     case undefined:
       return undefined;
   }
-}
-
-function readIdempotencyKey(reader: Reader): string {
-  return `${bytesToHex(reader.readFixed(16))}:${reader.readBigInt(64)}`;
 }

@@ -1,19 +1,23 @@
 // Idempotency keys and their state entries: docs/exactly-once.md.
 import { randomBytes } from "node:crypto";
-import { concatBytes, encodeUnsigned, hexToBytes, Reader } from "./encoding.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, encodeText, encodeUnsigned, hexToBytes, Reader } from "./encoding.js";
 import { requireInRange, requireValid } from "./errors.js";
 import { computeHash, parseAddress } from "./keys.js";
 
 const KIND_KEY_RANGE = 13;
 const RANGE_SIZE = 256n;
+export const SERIES_BYTES = 16;
 const HEIGHT_BYTES = 8;
+const MAX_ID_LENGTH = 140;
+const ID_DOMAIN = "nerova-payment-id-2";
 const STATUSES = ["open", "consumed", "canceled"] as const;
 
 /** The proven status of an idempotency key after one block. */
 export interface KeyStatus {
   /** Final unless it is "open". "consumed" does not say which payment succeeded. */
   status: (typeof STATUSES)[number];
-  /** The last height at which a key of the same range of 256 was closed, or 0. */
+  /** The last height at which a key of the same range of 256 was closed, or 0. For a payment record, its height. */
   lastWriteHeight: bigint;
   height: bigint;
   timeMs: bigint;
@@ -21,7 +25,7 @@ export interface KeyStatus {
 
 /** Returns a random series. Its keys are `${series}:${index}`. */
 export function generateSeries(): string {
-  return randomBytes(16).toString("hex");
+  return randomBytes(SERIES_BYTES).toString("hex");
 }
 
 function parseKey(key: string): { series: Uint8Array; index: bigint } {
@@ -37,6 +41,41 @@ function parseKey(key: string): { series: Uint8Array; index: bigint } {
 export function encodeKey(key: string): Uint8Array {
   const { series, index } = parseKey(key);
   return concatBytes(series, encodeUnsigned("index", index, 64));
+}
+
+export function readKey(reader: Reader): string {
+  return `${bytesToHex(reader.readFixed(SERIES_BYTES))}:${reader.readBigInt(64)}`;
+}
+
+/** Only a key of index 0 can be that of a payment ID, and so have a record. */
+export function mayHaveRecord(key: string): boolean {
+  return parseKey(key).index === 0n;
+}
+
+function findSyntaxError(paymentId: string): string | undefined {
+  if (!paymentId) return "is empty";
+  if (paymentId.length > MAX_ID_LENGTH)
+    return `has ${paymentId.length} characters, maximum is ${MAX_ID_LENGTH}`;
+  if (paymentId !== paymentId.trim()) return "starts or ends with white space";
+  if (!/^[0-9A-Za-z]( ?[!-~])*$/.test(paymentId))
+    return "must start with a letter or a digit, and have only printable ASCII characters and single spaces";
+  return undefined;
+}
+
+/** Returns paymentId if it has the ledger's syntax. */
+export function validatePaymentId(paymentId: string): string {
+  const error = findSyntaxError(paymentId);
+  if (error) throw new RangeError(`paymentId ${JSON.stringify(paymentId)} ${error}`);
+  return paymentId;
+}
+
+export function hashToKey(domain: string, ...parts: Uint8Array[]): string {
+  return `${bytesToHex(sha256(concatBytes(encodeText("domain", domain), ...parts)).subarray(0, SERIES_BYTES))}:0`;
+}
+
+/** Does not validate paymentId, because release 4 accepted other IDs. */
+export function deriveKeyOfId(paymentId: string): string {
+  return hashToKey(ID_DOMAIN, encodeText("paymentId", paymentId.toLowerCase()));
 }
 
 export function computeRangeKey(address: string, key: string): Uint8Array {

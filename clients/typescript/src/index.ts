@@ -18,19 +18,26 @@ export {
   parsePublicKey,
   type Signer,
 } from "./keys.js";
+export type { AccountMigration, MigrationPlanner } from "./migration.js";
 export {
   type Action,
   type Cancel,
+  type Migration,
   type Operation,
   type Payment,
+  type PaymentIdCancel,
   type SettlementLeg,
   type SignerChange,
 } from "./operations.js";
 export { deriveIdempotencyKey } from "./payment-id.js";
+export type { PaymentStatus, UnspecifiedPayment } from "./payment-status.js";
 export {
+  AccountRequiredError,
+  NotMigratedError,
   PaidByRelease4TooError,
   PaymentConflictError,
   PaymentConsumedError,
+  PaymentTooOldError,
   type CancelResult,
   type PaymentResult,
 } from "./payments.js";

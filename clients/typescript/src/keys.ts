@@ -18,9 +18,14 @@ const DOMAINS = {
   stateNode: 11,
   proposalId: 14,
   stateStripe: 32,
+  paymentContents: 34,
 };
 
 const KEY_TYPE_ED25519 = 1;
+const MAX_CACHED_ADDRESSES = 10_000;
+
+/** By hexadecimal public key. The check of its order takes as long as twenty signatures. */
+const cachedAddresses = new Map<string, string>();
 
 export function computeHash(domain: keyof typeof DOMAINS, ...parts: Uint8Array[]): Uint8Array {
   return new Uint8Array(hash("sha256", Buffer.concat([Uint8Array.of(DOMAINS[domain]), ...parts]), "buffer"));
@@ -89,9 +94,21 @@ function hasPrimeOrder(publicKey: Uint8Array): boolean {
 
 /** Throws for a key for which anyone or nobody can sign, such as all zeros. */
 export function deriveAddress(publicKey: Uint8Array): string {
-  if (!hasPrimeOrder(publicKey))
-    throw new RangeError(`public key ${bytesToHex(publicKey)} is not a canonical point of prime order`);
-  return hashPublicKey(publicKey);
+  const text = bytesToHex(publicKey);
+  if (!cachedAddresses.has(text)) {
+    if (!hasPrimeOrder(publicKey))
+      throw new RangeError(`public key ${text} is not a canonical point of prime order`);
+    if (cachedAddresses.size === MAX_CACHED_ADDRESSES) cachedAddresses.clear();
+    cachedAddresses.set(text, hashPublicKey(publicKey));
+  }
+  return cachedAddresses.get(text)!;
+}
+
+/** Returns the normalized text of account, or else the address of the first signer. */
+export function selectAccount(account: string | undefined, [signer]: readonly Signer[]): string {
+  if (account !== undefined) return formatAddress(parseAddress(account));
+  if (!signer) throw new RangeError("account is missing, and signers is empty");
+  return deriveAddress(signer.publicKey);
 }
 
 // ZIP-215 also accepts y = 0 and y = 1 as y + 2^255 - 19, and either sign of x.

@@ -8,6 +8,7 @@ import { BlockClock } from "./clock.js";
 import { decodeExactly } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
 import { HeartbeatMonitor, type Endpoint } from "./heartbeats.js";
+import { RECORDS_VERSION } from "./record-details.js";
 import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
 import { TransitionUnion } from "./transitions.js";
 import { TrustChain } from "./trust.js";
@@ -77,6 +78,17 @@ export class NodePool {
     return this.verified?.height ?? 0n;
   }
 
+  /** Whether a verified header has activated protocol version 6. */
+  get hasPaymentRecords(): boolean {
+    return (this.verified?.nextVersion ?? 0) >= RECORDS_VERSION;
+  }
+
+  /** The protocol version at which the network began, or 0 before any node has answered. */
+  get genesisVersion(): number {
+    const [chain] = this.#chains.values();
+    return chain?.genesisVersion ?? 0;
+  }
+
   get attemptTimeoutMs(): number {
     return this.#options.attemptTimeoutMs;
   }
@@ -91,22 +103,28 @@ export class NodePool {
 
   /** Gives all steps of runCall one timeout from startMs, which a nested call does not extend. */
   runWithDeadline<T>(runCall: () => Promise<T>, startMs?: number): Promise<T> {
-    return this.#callDeadline.run(this.#getDeadline(startMs), runCall);
+    return this.#callDeadline.run(this.getDeadline(startMs), runCall);
   }
 
   /** Gives work that several calls share its own timeout, instead of that of the call which starts it. */
   runSharedWork<T>(runWork: () => Promise<T>): Promise<T> {
-    return this.#callDeadline.run(performance.now() + this.#options.timeoutMs, runWork);
+    return this.runUntil(performance.now() + this.#options.timeoutMs, runWork);
   }
 
-  #getDeadline(startMs: number = performance.now()): number {
+  /** Replaces the deadline of the current call while runWork runs. */
+  runUntil<T>(deadline: number, runWork: () => Promise<T>): Promise<T> {
+    return this.#callDeadline.run(deadline, runWork);
+  }
+
+  /** Returns the end of the current call, in the time of performance.now. */
+  getDeadline(startMs: number = performance.now()): number {
     return this.#callDeadline.getStore() ?? startMs + this.#options.timeoutMs;
   }
 
   /** Waits for work that several calls share. Returns undefined once this call may last no longer. */
   async waitUntilDeadline<T>(work: Promise<T> | undefined): Promise<T | undefined> {
     let timer: NodeJS.Timeout | undefined;
-    const delayMs = Math.min(this.#getDeadline() - performance.now(), MAX_TIMER_DELAY_MS);
+    const delayMs = Math.min(this.getDeadline() - performance.now(), MAX_TIMER_DELAY_MS);
     const timeout = new Promise<undefined>(
       (resolve) => (timer = setTimeout(() => resolve(undefined), Math.max(delayMs, 1))),
     );
@@ -119,7 +137,7 @@ export class NodePool {
    */
   async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>, onlyUrl?: string): Promise<T> {
     const { endpoints } = this.#options;
-    const deadline = this.#getDeadline();
+    const deadline = this.getDeadline();
     const candidates = onlyUrl ? [endpoints.findIndex(({ url }) => url === onlyUrl)] : [...endpoints.keys()];
     const permanentlyFailedIndexes = new Set<number>();
     // An attempt that ends within a response doubles its endpoint's timeout, or a slow link would never complete it.
@@ -165,7 +183,7 @@ export class NodePool {
     runRead: (url: string, runRequest: RequestRunner) => Promise<void>,
   ): Promise<"completed" | "failed" | "timeout"> {
     const { endpoints } = this.#options;
-    const [firstIndex, deadline] = [this.#preferredIndex, this.#getDeadline()];
+    const [firstIndex, deadline] = [this.#preferredIndex, this.getDeadline()];
     const ignoreSubstitute = endpoints.length > 1 ? () => {} : undefined;
     for (const offset of endpoints.keys()) {
       const index = (firstIndex + offset) % endpoints.length;

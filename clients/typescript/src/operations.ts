@@ -9,8 +9,16 @@ import {
   encodeUnsigned,
 } from "./encoding.js";
 import { requireInRange } from "./errors.js";
-import { encodeKey } from "./idempotency.js";
+import { encodeKey, SERIES_BYTES } from "./idempotency.js";
 import { deriveAddress, encodeTypedKey, parseAddress, parseRecipient } from "./keys.js";
+import {
+  encodeRecordDetails,
+  MAX_REFERENCE_BYTES,
+  needsRecordFormat,
+  RECORDS_VERSION,
+  type Details,
+  type Identification,
+} from "./record-details.js";
 
 export interface AssetAmount {
   assetId: number;
@@ -58,6 +66,7 @@ export type Action =
   | ({ type: "addAsset" } & Asset)
   | { type: "setIssuer"; assetId: number; issuer: string }
   | ({ type: "authorizeBurn" } & FrozenAmount)
+  | { type: "setPaymentRetention"; retentionMs: bigint }
   | ({ type: "setParameters" } & NetworkParameters);
 
 export interface Delegation {
@@ -70,16 +79,29 @@ export type Payment = Delegation &
     | ({ type: "transfer" | "mint" } & Credit)
     | ({ type: "burn" } & AssetAmount)
     | { type: "settlement"; legs: SettlementLeg[] }
-  ) & {
-    reference?: string;
-    /** `SERIES:INDEX`. Of the paying account's payments with one key, at most one succeeds. */
-    idempotencyKey?: string;
-  };
+  ) &
+  Details;
 
-export interface Cancel extends Delegation {
+export interface Cancel extends Delegation, Pick<Identification, "hasRecordFormat" | "isAccountExplicit"> {
   idempotencyKey: string;
   /** Any asset that the account has held or issues. */
   assetId: number;
+}
+
+/** Closes a payment ID, from protocol version 6. */
+export interface PaymentIdCancel extends Omit<Cancel, "idempotencyKey">, Pick<Identification, "createdMs"> {
+  paymentId: string;
+  idempotencyKey?: undefined;
+}
+
+/** One transaction of Client.migrateAccount. */
+export interface Migration extends Delegation {
+  /** Any asset that the account has held or issues. */
+  assetId: number;
+  /** Only closes the IDs, because a later transaction lists more. */
+  isPartial: boolean;
+  /** The hexadecimal series of the keys of IDs that release 4 has paid, in any order. */
+  paidSeries: string[];
 }
 
 export interface SignerChange extends Delegation {
@@ -96,7 +118,8 @@ export type Operation =
   | ({ type: "freeze"; holder: string; assetId: number; isFrozen: boolean } & Delegation)
   | ({ type: "pause"; assetId: number; isPaused: boolean } & Delegation)
   | ({ type: "burnFrozen"; proposalId: Uint8Array } & FrozenAmount & Delegation)
-  | ({ type: "cancel" } & Cancel)
+  | ({ type: "cancel" } & (Cancel | PaymentIdCancel))
+  | ({ type: "migrate" } & Migration)
   | { type: "signal"; counter: bigint; versions: SignaledVersion[] }
   | { type: "propose"; actions: Action[] }
   | { type: "approve" | "withdraw"; proposalId: Uint8Array };
@@ -115,8 +138,10 @@ export const OPERATION_KINDS = {
   freeze: 12,
   pause: 13,
   burnFrozen: 17,
+  migrate: 18,
 };
 
+export const MAX_PAID_SERIES = 256;
 export const HAS_KEY = 1;
 export const HAS_REFERENCE = 2;
 
@@ -124,8 +149,17 @@ function isBurnAction({ type }: Action): boolean {
   return type === "authorizeBurn";
 }
 
+export function isPayment(operation: Operation): operation is Payment {
+  return ["transfer", "mint", "burn", "settlement"].includes(operation.type);
+}
+
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
+  if (operation.type === "migrate") return RECORDS_VERSION;
+  if ((isPayment(operation) || operation.type === "cancel") && needsRecordFormat(operation))
+    return RECORDS_VERSION;
+  if (operation.type === "propose" && operation.actions.some(({ type }) => type === "setPaymentRetention"))
+    return RECORDS_VERSION;
   if (operation.type === "burnFrozen") return 5;
   if (operation.type === "propose" && operation.actions.some(isBurnAction)) return 5;
   if (OPERATION_KINDS[operation.type] >= OPERATION_KINDS.cancel) return 4;
@@ -146,9 +180,11 @@ export function encodePayload(operation: Operation): Uint8Array {
       return concatBytes(encodeMovement(operation), ...encodeDetails(operation));
     case "cancel":
       return concatBytes(
-        encodeKey(operation.idempotencyKey),
+        encodeCanceledIdentifier(operation),
         encodeUnsigned("assetId", operation.assetId, 32),
       );
+    case "migrate":
+      return encodeMigration(operation);
     case "setSigners":
       return encodeSignerChange(operation);
     case "freeze":
@@ -176,6 +212,18 @@ export function encodePayload(operation: Operation): Uint8Array {
   }
 }
 
+function encodeCanceledIdentifier(cancel: Cancel | PaymentIdCancel): Uint8Array {
+  if (!needsRecordFormat(cancel)) return encodeKey(cancel.idempotencyKey!);
+  return encodeRecordDetails({ ...cancel, reference: undefined, messageDigest: undefined });
+}
+
+function encodeMigration({ assetId, isPartial, paidSeries }: Migration): Uint8Array {
+  const distinctSeries = [...new Set(paidSeries.map((series) => series.toLowerCase()))].sort();
+  requireInRange("series count", distinctSeries.length, Number(isPartial), MAX_PAID_SERIES);
+  const list = encodeList(distinctSeries, (series) => encodeKey(`${series}:0`).subarray(0, SERIES_BYTES));
+  return concatBytes(encodeUnsigned("assetId", assetId, 32), Uint8Array.of(Number(isPartial)), list);
+}
+
 function encodeSignerChange({ publicKeys, threshold, assetId }: SignerChange): Uint8Array {
   requireInRange("key count", publicKeys.length, 1, 16);
   requireInRange("threshold", threshold, 1, publicKeys.length);
@@ -196,10 +244,19 @@ export function encodeMovement(payment: Payment): Uint8Array {
   if (payment.type === "burn") return encodeAssetAmount(payment);
   if (payment.type !== "settlement") return encodeCredit(payment);
   requireInRange("leg count", payment.legs.length, 2, 16);
-  return encodeList(payment.legs, (leg) => concatBytes(parseAddress(leg.from), encodeCredit(leg)));
+  return encodeList(payment.legs, encodeLeg);
+}
+
+export function encodeLeg(leg: SettlementLeg): Uint8Array {
+  return concatBytes(parseAddress(leg.from), encodeCredit(leg));
 }
 
 function encodeDetails(payment: Payment): Uint8Array[] {
+  // A settlement always names its accounts.
+  if (needsRecordFormat(payment))
+    return [
+      encodeRecordDetails(payment.type === "settlement" ? { ...payment, isAccountExplicit: false } : payment),
+    ];
   const key = payment.idempotencyKey === undefined ? [] : [encodeKey(payment.idempotencyKey)];
   const reference = payment.reference === undefined ? [] : [encodeReference(payment.reference)];
   if (getFormatVersion(payment) < 4) return reference;
@@ -221,7 +278,7 @@ function encodeFrozenAmount(frozen: FrozenAmount): Uint8Array {
 
 function encodeReference(reference: string): Uint8Array {
   const bytes = encodeText("reference", reference);
-  requireInRange("byte length of reference", bytes.length, 1, 140);
+  requireInRange("byte length of reference", bytes.length, 1, MAX_REFERENCE_BYTES);
   return encodeBytes(bytes);
 }
 
@@ -269,6 +326,8 @@ function encodeActionFields(action: Action): Uint8Array[] {
       return [Uint8Array.of(8), encodeUnsigned("assetId", action.assetId, 32), parseRecipient(action.issuer)];
     case "authorizeBurn":
       return [Uint8Array.of(9), encodeFrozenAmount(action)];
+    case "setPaymentRetention":
+      return [Uint8Array.of(10), encodeUnsigned("retentionMs", action.retentionMs, 64)];
     case "setParameters":
       return [
         Uint8Array.of(6),

@@ -1,11 +1,9 @@
-// Payment IDs and their idempotency keys: docs/exactly-once.md.
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, encodeBytes, encodeText, equalBytes } from "./encoding.js";
-import { deriveAddress, formatAddress, parseAddress, type Signer } from "./keys.js";
+// The idempotency keys with which releases 4 and 5 paid an ID: docs/payment-ids-before-version-6.md.
+import { concatBytes, encodeBytes, encodeText, equalBytes } from "./encoding.js";
+import { deriveKeyOfId, hashToKey, validatePaymentId } from "./idempotency.js";
+import { parseAddress, selectAccount, type Signer } from "./keys.js";
 import { encodeMovement, OPERATION_KINDS, type Payment } from "./operations.js";
 
-const MAX_ID_LENGTH = 140;
-const ID_DOMAIN = "nerova-payment-id-2";
 const RELEASE_4_ID_DOMAIN = "nerova-payment-id-1";
 
 // The parts of a value that spreadsheets convert.
@@ -35,27 +33,17 @@ export interface KeyedPayment {
 function findIdError(paymentId: string): string | undefined {
   const advice =
     'which a spreadsheet would respell: unless release 4 has paid it, add a prefix such as "inv-"';
-  if (!paymentId) return "is empty";
-  if (paymentId.length > MAX_ID_LENGTH)
-    return `has ${paymentId.length} characters, maximum is ${MAX_ID_LENGTH}`;
-  if (paymentId !== paymentId.trim()) return "starts or ends with white space";
-  if (!/^[0-9A-Za-z]( ?[!-~])*$/.test(paymentId))
-    return "must start with a letter or a digit, and have only printable ASCII characters and single spaces";
   if (DATE_SYNTAX.test(paymentId)) return `reads as a date or a time, ${advice}`;
   if (NUMBER_SYNTAX.test(paymentId) && !INTEGER_SYNTAX.test(paymentId))
     return `is a number with leading zeros, a separator, an exponent or over 15 digits, ${advice}`;
   return undefined;
 }
 
-function hashToKey(domain: string, ...parts: Uint8Array[]): string {
-  return `${bytesToHex(sha256(concatBytes(encodeText("domain", domain), ...parts)).subarray(0, 16))}:0`;
-}
-
 /** Returns the key of paymentId, in any letter case. The Go SDK and the command line derive the same one. */
 export function deriveIdempotencyKey(paymentId: string): string {
-  const error = findIdError(paymentId);
+  const error = findIdError(validatePaymentId(paymentId));
   if (error) throw new RangeError(`paymentId ${JSON.stringify(paymentId)} ${error}`);
-  return hashToKey(ID_DOMAIN, encodeText("paymentId", paymentId.toLowerCase()));
+  return deriveKeyOfId(paymentId);
 }
 
 export function encodeRelease4Contents(payment: Payment): Uint8Array {
@@ -101,13 +89,12 @@ export function attachPaymentId(
   };
 }
 
-function attachKey(payment: Payment, idempotencyKey: string, [signer]: readonly Signer[]): KeyedPayment {
-  const account =
-    payment.type === "settlement"
-      ? payment.legs[0]!.from
-      : (payment.account ?? (signer && deriveAddress(signer.publicKey)));
-  if (account === undefined) throw new RangeError("signers is empty");
-  return { account: formatAddress(parseAddress(account)), payment: { ...payment, idempotencyKey } };
+function attachKey(payment: Payment, idempotencyKey: string, signers: readonly Signer[]): KeyedPayment {
+  const account = selectAccount(
+    payment.type === "settlement" ? payment.legs[0]!.from : payment.account,
+    signers,
+  );
+  return { account, payment: { ...payment, idempotencyKey } };
 }
 
 /** Puts the first leg of the lowest debited address in front, so that the key's account does not depend on the order. */

@@ -1,13 +1,14 @@
-// Finding the payment that consumed an idempotency key.
+// The results of payments with an ID, and the lookup of the payment that has closed an ID or a key.
 import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
-import { decodeExactly, equalBytes, Reader } from "./encoding.js";
+import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
+import { deriveKeyOfId } from "./idempotency.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import type { NodePool } from "./nodes.js";
-import type { Payment, SettlementLeg } from "./operations.js";
-import type { KeyedPayment } from "./payment-id.js";
+import { isPayment, type Payment, type SettlementLeg } from "./operations.js";
 import { encodeReceipt, RESULT_BYTES, verifyReceipt, type Receipt } from "./receipt.js";
+import { findOwner, listAccounts } from "./records.js";
 import { fetchStatement, fetchStatementRange } from "./statement.js";
 
 const KEYED_FORMAT_VERSION = 4;
@@ -24,29 +25,66 @@ export interface PaymentResult {
   idempotencyKey: string;
   /** That of this call's transaction. */
   receipt: Receipt;
-  /** That of the transaction that paid. */
+  /** That of the transaction that paid. If a record shows an earlier payment, only Client.findPayment fetches it. */
   paidReceipt?: Receipt;
 }
 
 /** receipt is absent if nodes refused the cancel of a key that a payment has consumed. */
 export type CancelResult = Omit<PaymentResult, "receipt"> & { receipt?: Receipt };
 
-/** The payment is not paid, because one with other contents has used its ID. */
+/**
+ * The payment is not paid, because one with other contents has used its ID. From protocol version 6,
+ * the spelling of the ID is part of the contents, and the earlier payment is absent if no endpoint supplies it.
+ */
 export class PaymentConflictError extends Error {
   override name = "PaymentConflictError";
   constructor(
-    readonly earlierPayment: Payment,
-    readonly earlierReceipt: Receipt,
+    readonly earlierPayment?: Payment,
+    readonly earlierReceipt?: Receipt,
   ) {
-    super(`the payment ID was paid with other contents, by transaction ${earlierReceipt.transactionId}`);
+    const spelling = earlierPayment?.paymentId ? ` as ${JSON.stringify(earlierPayment.paymentId)}` : "";
+    const source = earlierReceipt
+      ? `by transaction ${earlierReceipt.transactionId}${spelling}`
+      : "or in another letter case";
+    super(`the payment ID was paid with other contents, ${source}`);
   }
 }
 
-/** The payment is either paid or in conflict. An archive node can resolve it. */
+/** The payment is either paid or in conflict. An archive node can resolve it, unless a migration listed the ID. */
 export class PaymentConsumedError extends Error {
   override name = "PaymentConsumedError";
   constructor(cause: unknown) {
     super(`the payment ID was paid, but no endpoint shows with which contents: ${cause}`, { cause });
+  }
+}
+
+/** The ID may have been paid, and its record pruned. Only the account's statement can show that. */
+export class PaymentTooOldError extends Error {
+  override name = "PaymentTooOldError";
+  constructor(readonly receipt: Receipt) {
+    super("createdMs is older than the ledger's payment records, so the ID may have been paid");
+  }
+}
+
+/** This call has moved nothing. Repeat it after the migration. */
+export class NotMigratedError extends Error {
+  override name = "NotMigratedError";
+  constructor(
+    accounts: readonly string[],
+    readonly receipt: Receipt,
+  ) {
+    super(
+      `payment IDs need the migration of each paying account (${accounts.join(", ")}): ` +
+        "run `nerova account migrate`, or set the option planMigration",
+    );
+  }
+}
+
+/** This call has moved nothing. Repeat it with the payment's `account`. */
+export class AccountRequiredError extends Error {
+  override name = "AccountRequiredError";
+  constructor(readonly receipt: Receipt) {
+    super("the key has signed for another account, so the payment must name its account");
   }
 }
 
@@ -58,7 +96,7 @@ export class PaidByRelease4TooError extends Error {
   }
 }
 
-/** Compares the type, the reference and, in any order, the legs. */
+/** Compares the type, the reference, the message digest and, in any order, the legs. */
 export function hasSameContents(a: Payment, b: Payment): boolean {
   const normalizeAddress = (address?: string) => address && formatAddress(parseAddress(address));
   const describeLegs = (payment: Payment) =>
@@ -73,20 +111,35 @@ export function hasSameContents(a: Payment, b: Payment): boolean {
       )
       .sort()
       .join(";");
-  return a.type === b.type && a.reference === b.reference && describeLegs(a) === describeLegs(b);
+  const describeDigest = ({ messageDigest }: Payment) => messageDigest && bytesToHex(messageDigest);
+  return (
+    a.type === b.type &&
+    a.reference === b.reference &&
+    describeDigest(a) === describeDigest(b) &&
+    describeLegs(a) === describeLegs(b)
+  );
 }
 
-interface Consumer {
+/** A consumed key. The contents of the payment are optional, and only help to find a mint. */
+interface ConsumedKey {
+  account: string;
+  payment: (Payment | { type?: undefined }) & { idempotencyKey: string };
+}
+
+export interface Consumer {
   payment: Payment;
   receipt: Receipt;
 }
 
-/** Returns the successful payment with the account and the key of expected in the block at height. */
+/**
+ * Returns the successful payment with the account and the key of expected in the block at height,
+ * or undefined if a migration has consumed that key.
+ */
 export async function fetchConsumer(
   pool: NodePool,
-  expected: KeyedPayment,
+  expected: ConsumedKey,
   height: bigint,
-): Promise<Consumer> {
+): Promise<Consumer | undefined> {
   // Each node gets both requests, so that a silent one does not hide that the others deny blocks.
   return pool.runWithFailover((node) =>
     fetchConsumerFromBlock(pool, node, expected, height).catch((error: unknown) => {
@@ -99,12 +152,23 @@ export async function fetchConsumer(
 /** Returns the operation if it is a payment with the account and the key of expected. */
 function matchPayment(
   { account, operation }: DecodedTransaction,
-  expected: KeyedPayment,
+  expected: ConsumedKey,
 ): Payment | undefined {
-  if (account !== expected.account || !operation || operation.type === "cancel") return undefined;
-  return "idempotencyKey" in operation && operation.idempotencyKey === expected.payment.idempotencyKey
-    ? operation
-    : undefined;
+  if (!operation || !isPayment(operation)) return undefined;
+  const { paymentId, idempotencyKey, hasRecordFormat } = operation;
+  if ((paymentId ? deriveKeyOfId(paymentId) : idempotencyKey) !== expected.payment.idempotencyKey)
+    return undefined;
+  const accounts = listAccounts(operation, account);
+  const keyAccounts = paymentId ? [findOwner(accounts)] : hasRecordFormat ? accounts : [account];
+  return keyAccounts.includes(expected.account) ? operation : undefined;
+}
+
+function isMigrationOf({ account, operation }: DecodedTransaction, expected: ConsumedKey): boolean {
+  return (
+    operation?.type === "migrate" &&
+    account === expected.account &&
+    operation.paidSeries.some((series) => `${series}:0` === expected.payment.idempotencyKey)
+  );
 }
 
 /**
@@ -114,9 +178,9 @@ function matchPayment(
 async function fetchConsumerFromStatement(
   pool: NodePool,
   node: NodeConnection,
-  expected: KeyedPayment,
+  expected: ConsumedKey,
   height: bigint,
-): Promise<Consumer> {
+): Promise<Consumer | undefined> {
   const sources: [address: string, selectsMints?: true][] = [[expected.account], [expected.account, true]];
   if (expected.payment.type === "mint") sources.push([formatAddress(parseAddress(expected.payment.to))]);
   for (const [address, selectsMints] of sources) {
@@ -132,6 +196,8 @@ async function fetchConsumerFromStatement(
       if (payment) return { payment, receipt };
     }
   }
+  // No statement has the migrations of an account.
+  if (pool.hasPaymentRecords) return undefined;
   throw new VerificationError(
     `the statement of height ${height} has no payment with key ${expected.payment.idempotencyKey}`,
   );
@@ -140,9 +206,9 @@ async function fetchConsumerFromStatement(
 async function fetchConsumerFromBlock(
   pool: NodePool,
   node: NodeConnection,
-  expected: KeyedPayment,
+  expected: ConsumedKey,
   height: bigint,
-): Promise<Consumer> {
+): Promise<Consumer | undefined> {
   const [block] = await node.fetchBlocks(height, height);
   const certifiedHeader = decodeBase64(block?.certified_header);
   const payload = decodeBase64(block?.transactions);
@@ -159,15 +225,13 @@ async function fetchConsumerFromBlock(
   );
   for (const [index, transaction] of transactions.entries()) {
     if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
-    if (new Reader(transaction).readNumber(16) !== KEYED_FORMAT_VERSION) continue;
+    if (new Reader(transaction).readNumber(16) < KEYED_FORMAT_VERSION) continue;
     const decoded = decodeTransaction(transaction);
     const payment = matchPayment(decoded, expected);
-    if (!payment) continue;
+    if (!payment && !isMigrationOf(decoded, expected)) continue;
     const encoded = encodeReceipt(results, index, certifiedHeader);
-    return {
-      payment,
-      receipt: verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node)),
-    };
+    const receipt = verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node));
+    return payment && { payment, receipt };
   }
   requireValid(
     false,

@@ -35,14 +35,21 @@ const RESULT_CODES = [
   "frozen",
   "paused",
   "not_frozen",
+  "already_paid",
+  "payment_conflict",
+  "not_migrated",
+  "migrated",
+  "account_required",
+  "too_old",
+  "too_new",
 ];
 
 /** The verified, final outcome of a transaction. */
 export interface Receipt {
   transactionId: string;
   /**
-   * "succeeded", or a failure such as "insufficient_funds". "key_consumed" means that
-   * an earlier payment with the same idempotency key succeeded.
+   * "succeeded", or a failure such as "insufficient_funds". "already_paid", "payment_conflict" and
+   * "key_consumed" mean that an earlier payment with the same ID or idempotency key succeeded.
    */
   code: string;
   height: bigint;

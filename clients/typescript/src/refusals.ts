@@ -9,7 +9,7 @@ import { computeAssetKey, computeBalanceKey } from "./state.js";
 import { readBody } from "./transaction.js";
 
 /** The last protocol version whose payloads readDebits knows. */
-const MAX_FORMAT_VERSION = 4;
+const MAX_FORMAT_VERSION = 6;
 const SIGNATURE_BYTES = 64;
 const ASSET_TABLE_OFFSET = 4;
 const ASSET_TABLE_BYTES = 36;

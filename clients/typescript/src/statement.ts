@@ -3,8 +3,9 @@ import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import type { AssetAmount, Operation } from "./operations.js";
+import { isPayment, type AssetAmount, type Operation } from "./operations.js";
 import { verifyReceiptMessage, type Receipt } from "./receipt.js";
+import type { Details } from "./record-details.js";
 
 const MAX_PAGE_SIZE = 1000;
 
@@ -24,6 +25,8 @@ export interface StatementQuery {
   pageSize?: number;
   /** Selects the entries with exactly this reference. */
   reference?: string;
+  /** Selects the entries that carry this ID, in any letter case. Only payments of version 6 carry theirs. */
+  paymentId?: string;
 }
 
 /** A mint has no `from`, and a burn has no `to`. */
@@ -53,7 +56,15 @@ function isBefore(a: Position, b: Position): boolean {
   return a.height < b.height || (a.height === b.height && a.index < b.index);
 }
 
-function listLegs({ account, operation }: DecodedTransaction): Leg[] {
+function matchesFilters(operation: Operation, { reference, paymentId }: StatementQuery): boolean {
+  const details: Details = isPayment(operation) ? operation : {};
+  return (
+    (!reference || details.reference === reference) &&
+    (!paymentId || details.paymentId?.toLowerCase() === paymentId.toLowerCase())
+  );
+}
+
+export function listLegs({ account, operation }: Pick<DecodedTransaction, "account" | "operation">): Leg[] {
   if (operation?.type === "settlement") return operation.legs;
   if (!operation || !("amount" in operation)) return [];
   const { assetId, amount } = operation;
@@ -76,7 +87,8 @@ export async function fetchStatement(
   query: StatementQuery,
   selectsMints?: true,
 ): Promise<StatementPage> {
-  const { address, from = { height: 1n, index: 0 }, toHeight, reference } = query;
+  const { address, from = { height: 1n, index: 0 }, toHeight, reference, paymentId } = query;
+  const hasFilter = !!reference || !!paymentId;
   const minHeight = toHeight || pool.verifiedHeight;
   const request = {
     address,
@@ -88,10 +100,13 @@ export async function fetchStatement(
     selects_mints: selectsMints,
   };
   const response = await node
-    .callMethod("GetStatement", { ...request, reference })
+    .callMethod("GetStatement", { ...request, reference, payment_id: paymentId })
     .catch((error: unknown) => {
-      // Releases before 5 reject the field. The entries are filtered below in any case.
-      if (reference === undefined || !(error instanceof ApiError && error.status === "invalid_argument"))
+      // Earlier releases reject the filters. The entries are filtered below in any case.
+      if (
+        (reference ?? paymentId) === undefined ||
+        !(error instanceof ApiError && error.status === "invalid_argument")
+      )
         throw error;
       return node.callMethod("GetStatement", request);
     });
@@ -130,7 +145,7 @@ export async function fetchStatement(
             : legs.some((leg) => leg.from === address || leg.to === address)),
         `statement entry at height ${position.height}, index ${position.index} is repeated, out of order or outside the query`,
       );
-      if (!reference || ("reference" in operation && operation.reference === reference))
+      if (matchesFilters(operation, query))
         page.entries.push({
           transaction,
           receipt,
@@ -148,8 +163,8 @@ export async function fetchStatement(
   );
   const next = page.hasMore && isBefore(claimed, end) ? claimed : end;
   if (isBefore(page.next, next)) page.next = next;
-  // Only a filter by reference makes a correct node stop within a block without an entry.
-  const mayEndWithinBlock = !!reference || page.entries.length > 0;
+  // Only a filter makes a correct node stop within a block without an entry.
+  const mayEndWithinBlock = hasFilter || page.entries.length > 0;
   requireValid(
     !page.hasMore || (mayEndWithinBlock ? isBefore(from, page.next) : from.height < page.next.height),
     "statement page does not advance although has_more is set",

@@ -36,6 +36,9 @@ export class Submission {
   readonly #endpointsReportingInvalidBytes = new Set<string>();
   /** A refusal "expired" that came with a verified header after the expiry. */
   expiryClaim: RefusalError | undefined;
+  /** The error of the latest attempt. */
+  lastFailure: unknown;
+  #reportReceipt?: () => void;
 
   constructor(
     readonly transaction: Uint8Array,
@@ -44,6 +47,16 @@ export class Submission {
     readonly options: SubmitOptions,
   ) {
     this.transactionId = computeTransactionId(transaction);
+  }
+
+  /** Serves one caller, before the first copy is sent. It stays pending after any other outcome. */
+  waitForReceipt(): Promise<void> {
+    return new Promise((resolve) => (this.#reportReceipt = resolve));
+  }
+
+  recordReceipt(receipt: Receipt): void {
+    this.outcome = receipt;
+    this.#reportReceipt?.();
   }
 
   /** Precedes each call that carries the transaction. */

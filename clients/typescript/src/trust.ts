@@ -49,6 +49,10 @@ export class TrustChain {
     );
   }
 
+  get genesisVersion(): number {
+    return this.#genesis.header.version;
+  }
+
   get lastCheckpointHeight(): bigint {
     return this.#transitions.at(-1)?.header.height ?? 0n;
   }

@@ -1,4 +1,4 @@
-// Runs the client against four validator processes. `make build` builds their binary.
+// Runs the client against four validator processes, which stay at protocol version 5. `make build` builds their binary.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
@@ -42,7 +42,7 @@ import { BINARY_PATH, OPENING_BALANCE, startFollower, startNetwork, startProxy }
 const FIRST_SUBMISSION = { isFirstSubmission: true };
 
 test("devnet", { timeout: 300_000 }, async (context) => {
-  const network = await startNetwork(context);
+  const network = await startNetwork(context, { initialVersion: 1, maxVersion: 5 });
   const genesisHash = network.genesis_hash;
   const urls = network.validators.map(({ endpoint }) => endpoint) as [string, string, ...string[]];
   const createClient = (urls: string[], options?: Partial<ClientOptions>) =>

@@ -21,15 +21,29 @@ interface Network {
 
 export const BINARY_PATH = join(import.meta.dirname, "../../../../bin/nerova");
 
-export async function startNetwork(context: TestContext): Promise<Network> {
+export interface NetworkOptions {
+  initialVersion: number;
+  /** The validators activate each later version through this one. */
+  maxVersion: number;
+  /** In blocks. */
+  activationDelay?: number;
+}
+
+export async function startNetwork(
+  context: TestContext,
+  { initialVersion, maxVersion, activationDelay = 5 }: NetworkOptions,
+): Promise<Network> {
   const directory = mkdtempSync(join(tmpdir(), "nerova-"));
-  const flags = `--json --initial-release 1 --activation-delay 5 --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
-  // The latest release starts a chain of version 1, and then activates the later versions by itself.
-  const binary = join(directory, "nerova-1");
-  // The launcher also enables the statement index of validator 1.
-  const configPath = join(directory, "network/validator-1/config.toml");
+  const flags = `--json --initial-release ${initialVersion} --activation-delay ${activationDelay} --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
+  // The latest release starts the chain, and then activates the later versions by itself.
+  const binary = join(directory, `nerova-${initialVersion}`);
+  // The launcher sets maxVersion, and enables the statement index of validator 1.
   const launcher = `#!/bin/sh
-case "$*" in node*validator-1*) sed -i.bak '/^.statements/,/^enabled/s/= false/= true/' "${configPath}";; esac
+for index in 0 1 2 3; do
+  config="${directory}/network/validator-$index/config.toml"
+  case "$*" in node*validator-$index*) sed -i.bak 's/^max_signal_version = .*/max_signal_version = ${maxVersion}/' "$config";; *) continue;; esac
+  [ $index != 1 ] || sed -i.bak '/^.statements/,/^enabled/s/= false/= true/' "$config"
+done
 exec "${BINARY_PATH}" "$@"`;
   writeFileSync(binary, launcher, { mode: 0o700 });
   const runner = spawn(

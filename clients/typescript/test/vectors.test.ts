@@ -9,10 +9,11 @@ import {
   verifyCertifiedHeader,
   type CertifiedHeader,
 } from "../src/blocks.js";
-import { bytesToHex, concatBytes, decodeExactly, hexToBytes, Reader } from "../src/encoding.js";
+import { bytesToHex, concatBytes, decodeExactly, encodeBytes, hexToBytes, Reader } from "../src/encoding.js";
 import {
   computeTransactionId,
   createSigner,
+  decodeTransaction,
   deriveAddress,
   deriveIdempotencyKey,
   parseAddress,
@@ -23,7 +24,10 @@ import {
   type Operation,
 } from "../src/index.js";
 import { computeHash, encodeTypedKey, formatAddress, isValidSignature } from "../src/keys.js";
-import { attachPaymentId } from "../src/payment-id.js";
+import { encodePayload, isPayment } from "../src/operations.js";
+import { attachPaymentId, deriveRelease4Key, encodeRelease4Contents } from "../src/payment-id.js";
+import { identifyPayment } from "../src/payment-status.js";
+import { computeContentsDigest, computeRecordKey } from "../src/records.js";
 import { computeBalanceKey, verifyStateProof } from "../src/state.js";
 
 const readJson = (path: string) =>
@@ -92,6 +96,53 @@ test("payment IDs", () => {
   assert.equal(
     attachPaymentId("rent", payment, []).release4.payment.idempotencyKey,
     "44841014eb1b7d10f0be8a658f06fde3:0",
+  );
+});
+
+test("payment records", () => {
+  for (const vector of readJson("protocol/payment/testdata/records.json")) {
+    const format = Uint8Array.of(0, 6, vector.kind);
+    const payload = concatBytes(parseAddress(vector.account), format, hexToBytes(vector.payload));
+    const signers = concatBytes(Uint8Array.of(1), encodeTypedKey(hexToBytes(sender.public_key)));
+    const { operation } = decodeTransaction(
+      concatBytes(Uint8Array.of(0, 6, 10), new Uint8Array(48), signers, encodeBytes(payload)),
+    );
+    assert.ok(operation && isPayment(operation));
+    const { paymentId, owner, idempotencyKey } = identifyPayment(operation.paymentId!, operation, []);
+    assert.deepEqual(
+      [
+        bytesToHex(encodePayload(operation)),
+        paymentId,
+        owner,
+        idempotencyKey,
+        deriveRelease4Key(paymentId, encodeRelease4Contents(operation)),
+        bytesToHex(computeContentsDigest(owner, paymentId, operation)),
+        bytesToHex(computeRecordKey(owner, idempotencyKey)),
+      ],
+      ["payload", "payment_id", "owner", "key", "release_4_key", "digest", "record_state_key"].map(
+        (field) => vector[field],
+      ),
+      vector.name,
+    );
+  }
+});
+
+test("each account operation of the chain of version 6 decodes to what encodes its bytes", async () => {
+  const formats = new Set<string>();
+  for (const { transactions = [], expected } of readJson("internal/ledger/rules/v6/vectors.json").blocks) {
+    for (const encoded of expected.rejection ? [] : transactions) {
+      const { operation, publicKeys, ...envelope } = decodeTransaction(hexToBytes(encoded));
+      if (!operation) continue;
+      const signers = publicKeys.map((publicKey) => ({ publicKey, signDigest: () => new Uint8Array() }));
+      const body = bytesToHex(await signTransaction(operation, signers, envelope));
+      assert.equal(body, encoded.slice(0, -128 * signers.length));
+      formats.add(encoded.slice(0, 6));
+    }
+  }
+  const kinds = ["01", "02", "03", "08", "09", "0a", "12"];
+  assert.deepEqual(
+    [...formats].filter((format) => format.startsWith("0006")).sort(),
+    kinds.map((kind) => `0006${kind}`),
   );
 });
 
@@ -168,6 +219,17 @@ test("malformed operations are not signed", async () => {
     [{ type: "transfer", ...credit, reference: "\ud800" }, /surrogate/],
     [{ type: "settlement", legs: [leg] }, /leg count is 1/],
     [{ type: "settlement", legs: [leg, leg] }, /lacks the key/],
+    [{ type: "transfer", ...credit, paymentId: "a  b" }, /single spaces/],
+    [{ type: "transfer", ...credit, paymentId: "a", createdMs: 0n }, /createdMs is 0/],
+    [{ type: "transfer", ...credit, paymentId: "a", messageDigest: new Uint8Array(32) }, /all zero/],
+    [{ type: "transfer", ...credit, paymentId: "a", messageDigest: Uint8Array.of(1) }, /messageDigest/],
+    [{ type: "transfer", ...credit, paymentId: "a", reference: "" }, /reference is 0/],
+    [{ type: "transfer", ...credit, createdMs: 1n }, /exactly one of/],
+    [
+      { type: "transfer", ...credit, createdMs: 1n, idempotencyKey: `${"1".repeat(32)}:0` },
+      /needs a paymentId/,
+    ],
+    [{ type: "migrate", assetId: 0, isPartial: true, paidSeries: [] }, /series count is 0/],
   ];
   const signers = [createSigner(hexToBytes(sender.seed))];
   for (const [operation, expected] of cases) {
@@ -232,7 +294,7 @@ test("state proofs", () => {
 });
 
 test("block hashes and transaction IDs of the chains", () => {
-  for (const version of [1, 2, 3]) {
+  for (const version of [1, 2, 3, 4, 5, 6]) {
     for (const { transactions, expected } of readJson(`internal/ledger/rules/v${version}/vectors.json`)
       .blocks) {
       if (expected.rejection) continue;
