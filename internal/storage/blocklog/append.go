@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
@@ -40,8 +41,14 @@ func (l *Log) writeRecord(active *blockFile, record *Record) error {
 		active.computeEndOffset() >= l.options.BlockFileSize {
 		write = l.startBlockFile
 	}
-	updated, err := write(active, record, flush)
-	if err != nil {
+	var updated *blockFile
+	if err := parallel.RunTasks(len(record.Results) >= minConcurrentCount, func() (err error) {
+		updated, err = write(active, record, flush)
+		return err
+	}, func() error {
+		l.indexResults(record)
+		return nil
+	}); err != nil {
 		return err
 	}
 	l.updateView(func(v *view) {
@@ -52,11 +59,20 @@ func (l *Log) writeRecord(active *blockFile, record *Record) error {
 			v.transitionHeights = append(v.transitionHeights, header.Height)
 		}
 		l.index.removeBucketsBelow(flush.firstPendingBucket)
-		for index := range record.Results {
-			l.index.insertID(&record.Results[index].ID, Location{header.Height, uint32(index)})
-		}
 	})
 	return nil
+}
+
+// indexResults may precede the write of record, because a search ignores the entries above the height
+// of its view. After a failed write that height never rises. It changes no bucket that record flushes,
+// since those have expired and its own IDs have not. A search waits for at most one batch.
+func (l *Log) indexResults(record *Record) {
+	const batchSize = 1024
+	for start := 0; start < len(record.Results); start += batchSize {
+		l.indexMutex.Lock()
+		l.index.insertResults(record.Results[start:min(start+batchSize, len(record.Results))], Location{record.Header.Height, uint32(start)})
+		l.indexMutex.Unlock()
+	}
 }
 
 func (l *Log) extendBlockFile(active *blockFile, record *Record, flush indexFlush) (*blockFile, error) {

@@ -49,6 +49,23 @@ func (p *pendingIndex) insertID(id *protocol.TransactionID, location Location) {
 	target.insertEntry(newEntry(hashID(p.seed, id), location), p.runSize)
 }
 
+// insertResults inserts the IDs of consecutive results, of which the first is at location.
+// It reads their home slots first, so that the cache misses overlap.
+func (p *pendingIndex) insertResults(results []protocol.Result, location Location) {
+	probes := make([]probe, 0, probeBatchSize)
+	for batch := range slices.Chunk(results, probeBatchSize) {
+		probes = probes[:0]
+		for index := range batch {
+			probes = p.appendProbe(probes, &batch[index].ID, index)
+		}
+		readHomeSlots(probes)
+		for index := range batch {
+			p.insertID(&batch[index].ID, location)
+			location.Index++
+		}
+	}
+}
+
 // estimateCapacity sizes a new bucket for the IDs of an adjacent one, which under a steady load saves most rehashing.
 func (p *pendingIndex) estimateCapacity(number uint64) int {
 	capacity := minTableCapacity
@@ -81,11 +98,15 @@ func (p *pendingIndex) appendProbe(probes []probe, id *protocol.TransactionID, q
 	return append(probes, probe{source: source, home: &leaf.slots[leaf.computeHomeIndex(hash)], hash: hash, queryIndex: queryIndex})
 }
 
-// appendCandidates first reads every home slot in a loop without branches, so that the reads overlap.
-func appendCandidates(candidates []candidate, probes []probe, getID func(index int) protocol.TransactionID) []candidate {
+// readHomeSlots is a loop without branches, so that its reads overlap.
+func readHomeSlots(probes []probe) {
 	for index := range probes {
 		probes[index].homeHash = probes[index].home.getHash()
 	}
+}
+
+func appendCandidates(candidates []candidate, probes []probe, getID func(index int) protocol.TransactionID) []candidate {
+	readHomeSlots(probes)
 	for _, probe := range probes {
 		if probe.homeHash == 0 || probe.homeHash > probe.hash {
 			continue

@@ -3,8 +3,8 @@
 //
 // The index has no files of its own. IDs that can still be replayed are in memory, grouped by
 // expiry, and an expired group is written inside the next record, under that record's one fsync.
-// The package reads no clock, and only Repair and Backfill start goroutines. docs/specification/disk-formats.md
-// describes its files.
+// The package reads no clock, and only Repair and Backfill access files from several goroutines.
+// docs/specification/disk-formats.md describes its files.
 package blocklog
 
 import (
@@ -31,6 +31,8 @@ const (
 	defaultInsertedRecordCount = 1024
 	// maxCachedBlockFiles bounds the footers in memory. The one loaded first is evicted.
 	maxCachedBlockFiles = 16
+	// minConcurrentCount is the number of transactions whose encoding or indexing outweighs starting a goroutine.
+	minConcurrentCount = 2048
 )
 
 // Options configures a Log. The zero value is right for a node.

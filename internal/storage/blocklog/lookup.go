@@ -106,7 +106,9 @@ func (l *Log) searchPendingIndex(
 			candidates, probes = appendCandidates(candidates, probes, getID), probes[:0]
 		}
 	}
-	return v, appendCandidates(candidates, probes, getID), expiredIndexes
+	// Append indexes a record before it is durable.
+	isUnpublished := func(found candidate) bool { return found.Height > v.getHeight() }
+	return v, slices.DeleteFunc(appendCandidates(candidates, probes, getID), isUnpublished), expiredIndexes
 }
 
 // confirmCandidates keeps the candidates whose location stores their ID, in order of height.

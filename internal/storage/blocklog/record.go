@@ -3,8 +3,11 @@ package blocklog
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/internal/storage/payload"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -110,9 +113,9 @@ func encodeRecord(buffer []byte, target *blockFile, record *Record, flush indexF
 	}
 	writeSection(sectionHeader, record.EncodeTo)
 	if s.height >= target.firstBodyHeight {
-		writeSection(sectionTransactions, record.Transactions.EncodeTo)
+		writeSection(sectionTransactions, func(w *codec.Writer) { payload.WriteTransactions(w, record.Transactions) })
 	}
-	writeSection(sectionResults, func(w *codec.Writer) { codec.WriteList(w, record.Results) })
+	writeSection(sectionResults, func(w *codec.Writer) { writeResults(w, record.Results) })
 	if record.Header.IsTransition() {
 		writeSection(sectionValidators, record.NextValidators.EncodeTo)
 	}
@@ -126,6 +129,20 @@ func encodeRecord(buffer []byte, target *blockFile, record *Record, flush indexF
 	s.EncodeTo(&prefix)
 	prefix.Uint32(checksum.Compute(prefix))
 	return w, s
+}
+
+// writeResults is codec.WriteList on all cores.
+func writeResults(w *codec.Writer, results []protocol.Result) {
+	w.Uint32(uint32(len(results)))
+	offset, size := len(*w), len(results)*protocol.ResultSize
+	*w = slices.Grow(*w, size)[:offset+size]
+	_ = parallel.ForEachRange(len(results), minConcurrentCount, func(start, end int) error {
+		part := (*w)[:offset+start*protocol.ResultSize]
+		for index := start; index < end; index++ {
+			results[index].EncodeTo(&part)
+		}
+		return nil
+	})
 }
 
 // validate checks what the log itself relies on: consecutive heights, increasing time, and IDs
@@ -154,15 +171,28 @@ func (r *Record) validate(previous summary) error {
 }
 
 func (r *Record) validateBody() error {
-	if size := r.Transactions.ComputeSize(); size > protocol.MaxPayloadSize {
+	if len(r.Transactions) != len(r.Results) {
+		return r.newIDMismatchError()
+	}
+	emptySize := protocol.Transactions{}.ComputeSize()
+	var entriesSize atomic.Int64
+	err := parallel.ForEachRange(len(r.Results), minConcurrentCount, func(start, end int) error {
+		entriesSize.Add(int64(r.Transactions[start:end].ComputeSize() - emptySize))
+		for index := start; index < end; index++ {
+			if r.Transactions[index].ID() != r.Results[index].ID {
+				return r.newIDMismatchError()
+			}
+		}
+		return nil
+	})
+	if size := emptySize + int(entriesSize.Load()); err == nil && size > protocol.MaxPayloadSize {
 		return fmt.Errorf("block %d has a payload of %d bytes, maximum is %d", r.Header.Height, size, protocol.MaxPayloadSize)
 	}
-	if !slices.EqualFunc(r.Transactions, r.Results, func(transaction *protocol.Transaction, result protocol.Result) bool {
-		return transaction.ID() == result.ID
-	}) {
-		return fmt.Errorf("results of block %d do not have the IDs of its transactions", r.Header.Height)
-	}
-	return nil
+	return err
+}
+
+func (r *Record) newIDMismatchError() error {
+	return fmt.Errorf("results of block %d do not have the IDs of its transactions", r.Header.Height)
 }
 
 func (r *Record) getCheckpoint() protocol.Checkpoint {
