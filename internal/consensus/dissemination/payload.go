@@ -49,6 +49,14 @@ func (p Payload) excludeRepeatedIDs() Payload {
 	})
 }
 
+// CountTransactions includes the excluded ones.
+func (p Payload) CountTransactions() (count int) {
+	for _, part := range p.segments {
+		count += len(part.transactions)
+	}
+	return count
+}
+
 // AssembleTransactions returns the transactions, or why no valid block holds them.
 func (p Payload) AssembleTransactions() (protocol.Transactions, error) {
 	for _, part := range p.segments {

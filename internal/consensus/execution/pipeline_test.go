@@ -15,6 +15,8 @@ type stubBodyStore struct{ err error }
 
 func (s *stubBodyStore) SaveBlock(*protocol.Block) error { return s.err }
 
+func (*stubBodyStore) StagePayload(protocol.Header, protocol.Transactions) {}
+
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		bodies := &stubBodyStore{}
@@ -40,7 +42,7 @@ func TestScripts(t *testing.T) {
 			},
 			"execute-outline": func(a consensustest.Arguments) {
 				input := getInput(a)
-				n.RecordEffects(p.ExecuteOutline(n.Now, input, func() (protocol.Transactions, error) { return input.Transactions, nil }))
+				n.RecordEffects(p.ExecuteOutline(n.Now, input, len(input.Transactions), func() (protocol.Transactions, error) { return input.Transactions, nil }))
 			},
 			"find": func(a consensustest.Arguments) {
 				hash := n.GetBlockHash(a.GetString("block"))

@@ -1,7 +1,7 @@
 // Package bodies keeps the blocks that a validator votes on until their height commits, so that a
 // restart of any number of validators cannot lose a block that one of them has locked.
 //
-// The package starts no goroutine and reads no clock. docs/specification/disk-formats.md describes its files.
+// The package accesses files only on its caller's goroutine, and reads no clock. docs/specification/disk-formats.md describes its files.
 package bodies
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/internal/storage/payload"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -48,7 +49,9 @@ type Store struct {
 	files     []bodyID
 	maxHeight uint64
 	buffer    []byte
-	isClosed  bool
+	// staged is nil unless buffer and one obsolete file hold its transactions.
+	staged   *stagedPayload
+	isClosed bool
 }
 
 func computeBodyID(block *protocol.Block) bodyID {
@@ -56,12 +59,27 @@ func computeBodyID(block *protocol.Block) bodyID {
 }
 
 func encodeBody(buffer []byte, block *protocol.Block) []byte {
-	w := codec.Writer(buffer[:0])
-	w.Fixed(make([]byte, bodyPrefixSize))
-	block.EncodeTo(&w)
-	binary.BigEndian.PutUint32(w, checksum.Compute(w[bodyPrefixSize:]))
-	binary.BigEndian.PutUint32(w[checksum.Size:], uint32(len(w)-bodyPrefixSize))
+	body := encodePayload(buffer, computePayloadOffset(block.Header), block.Transactions)
+	completeBody(body, block.Header)
+	return body
+}
+
+// encodePayload returns a body whose first offset bytes are left to completeBody.
+func encodePayload(buffer []byte, offset int, transactions protocol.Transactions) []byte {
+	w := codec.Writer(slices.Grow(buffer[:0], offset)[:offset])
+	payload.WriteTransactions(&w, transactions)
 	return w
+}
+
+func computePayloadOffset(header protocol.Header) int {
+	return bodyPrefixSize + len(codec.Encode(header))
+}
+
+// completeBody fills in the prefix and the header of a result of encodePayload.
+func completeBody(body []byte, header protocol.Header) {
+	copy(body[bodyPrefixSize:], codec.Encode(header))
+	binary.BigEndian.PutUint32(body, checksum.Compute(body[bodyPrefixSize:]))
+	binary.BigEndian.PutUint32(body[checksum.Size:], uint32(len(body)-bodyPrefixSize))
 }
 
 // decodeBody returns nil if contents is torn or corrupt. It ignores trailing bytes, which remain
@@ -105,7 +123,7 @@ func (s *Store) recoverFiles(signedHeight uint64) error {
 		}
 		var id bodyID
 		if block := decodeBody(contents); block != nil {
-			if err := s.writeFile(index, contents, vfs.OpenOrCreate); err != nil {
+			if err := s.writeFile(index, contents, 0, vfs.OpenOrCreate); err != nil {
 				return err
 			}
 			id = computeBodyID(block)
@@ -116,18 +134,19 @@ func (s *Store) recoverFiles(signedHeight uint64) error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *Store) writeFile(index int, contents []byte, mode vfs.OpenMode) error {
+func (s *Store) writeFile(index int, contents []byte, offset int, mode vfs.OpenMode) error {
 	file, err := s.fs.Open(s.getPath(index), mode)
 	if err != nil {
 		return err
 	}
-	return errors.Join(vfs.WriteDurably(file, contents, 0), file.Close())
+	return errors.Join(vfs.WriteDurably(file, contents, int64(offset)), file.Close())
 }
 
 // DiscardBlocks removes all bodies, so that lower heights can be saved again. It removes the last file first, because recovery stops at a missing one.
 func (s *Store) DiscardBlocks() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.staged = nil
 	for ; len(s.files) > 0; s.files = s.files[:len(s.files)-1] {
 		if err := errors.Join(s.fs.Remove(s.getPath(len(s.files)-1)), s.fs.SyncDirectory(s.directory)); err != nil {
 			return err
@@ -156,7 +175,11 @@ func (s *Store) saveBlock(block *protocol.Block) error {
 	if id.height < s.maxHeight || slices.Contains(s.files, id) {
 		return nil
 	}
-	s.maxHeight = id.height
+	staged := s.staged
+	s.maxHeight, s.staged = id.height, nil
+	if staged.matchesBlock(block) {
+		return s.completeStagedFile(staged, block.Header, id)
+	}
 	if err := s.removeExcessFile(); err != nil {
 		return err
 	}
@@ -169,7 +192,7 @@ func (s *Store) saveBlock(block *protocol.Block) error {
 	if s.files[index].hash == (protocol.Hash{}) {
 		mode = vfs.CreateOrTruncate // A write into an unreadable block would fail too.
 	}
-	if err := s.writeFile(index, s.buffer, mode); err != nil {
+	if err := s.writeFile(index, s.buffer, 0, mode); err != nil {
 		return err
 	}
 	s.files[index] = id
@@ -182,7 +205,7 @@ func (s *Store) addFile(id bodyID, contents []byte) error {
 	if len(s.files) == maxBodyFileCount {
 		return fmt.Errorf("%s already holds the maximum of %d bodies", s.directory, maxBodyFileCount)
 	}
-	if err := s.writeFile(len(s.files), contents, vfs.OpenOrCreate); err != nil {
+	if err := s.writeFile(len(s.files), contents, 0, vfs.OpenOrCreate); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDirectory(s.directory); err != nil {
