@@ -21,6 +21,8 @@ type submission struct {
 	// transaction is nil for a watched ID.
 	transaction *protocol.Transaction
 	hints       sigverify.Hints
+	// wasPending means that the mempool held the transaction before its signatures were checked.
+	wasPending bool
 }
 
 func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal == nil }

@@ -49,7 +49,10 @@ func (n *Node) checkSignatures(submissions []submission) {
 func (n *Node) checkSignaturesInSlot(submissions []submission, signatureCount int) {
 	defer n.signatureSlots.acquireSlot(signatureCount)()
 	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
-	forwarded, forwardedTransactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.isUndecided() && !n.pool.Contains(entry.id) })
+	for position, isPending := range n.pool.ContainsEach(transactions) {
+		entries[position].wasPending = isPending
+	}
+	forwarded, forwardedTransactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.isUndecided() && !entry.wasPending })
 	for position, hints := range sigverify.ComputeAllHints(forwardedTransactions) {
 		forwarded[position].hints = hints
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/idmap"
 	"nerova.example/ledger/protocol"
 )
 
@@ -29,12 +30,12 @@ type waiter struct {
 type waiters struct {
 	mutex sync.Mutex
 	// byID holds the oldest waiter of each ID.
-	byID map[protocol.TransactionID]*waiter
+	byID idmap.Map[*waiter]
 	// touched lists the batches with ready outcomes.
 	touched []*batch
 }
 
-func newWaiters() *waiters { return &waiters{byID: map[protocol.TransactionID]*waiter{}} }
+func newWaiters() *waiters { return &waiters{} }
 
 // add awaits ids[i] as index indexes[i] of a new batch.
 func (w *waiters) add(ids []protocol.TransactionID, indexes []int, deliver func([]nodeinfo.Outcome)) (cancel func()) {
@@ -42,6 +43,7 @@ func (w *waiters) add(ids []protocol.TransactionID, indexes []int, deliver func(
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for position, id := range ids {
+		w.byID.Prefetch(ids[min(position+idmap.PrefetchDistance, len(ids)-1)])
 		entries[position] = waiter{batch: added, index: indexes[position]}
 		w.linkWaiter(id, &entries[position])
 	}
@@ -55,9 +57,10 @@ func (w *waiters) add(ids []protocol.TransactionID, indexes []int, deliver func(
 }
 
 func (w *waiters) linkWaiter(id protocol.TransactionID, entry *waiter) {
-	first := w.byID[id]
+	first := w.byID.Get(id)
 	if first == nil {
-		w.byID[id], entry.previous, entry.next = entry, entry, entry
+		w.byID.Set(id, entry)
+		entry.previous, entry.next = entry, entry
 		return
 	}
 	entry.previous, entry.next = first.previous, first
@@ -69,9 +72,9 @@ func (w *waiters) unlinkWaiter(id protocol.TransactionID, entry *waiter) {
 	case entry.next == nil:
 		return
 	case entry.next == entry:
-		delete(w.byID, id)
-	case w.byID[id] == entry:
-		w.byID[id] = entry.next
+		w.byID.Delete(id)
+	case w.byID.Get(id) == entry:
+		w.byID.Set(id, entry.next)
 	}
 	entry.previous.next, entry.next.previous = entry.next, entry.previous
 	entry.previous, entry.next = nil, nil
@@ -94,11 +97,11 @@ func (f *idFilter) mayContain(id *protocol.TransactionID) bool {
 func (w *waiters) buildFilter(lookupCount int) *idFilter {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if 4*len(w.byID) >= lookupCount {
+	if 4*w.byID.Len() >= lookupCount {
 		return nil
 	}
 	filter := new(idFilter)
-	for id := range w.byID {
+	for id := range w.byID.IDs {
 		wordIndex, mask := computeFilterBit(&id)
 		filter[wordIndex] |= mask
 	}
@@ -113,7 +116,10 @@ func (w *waiters) resolveBlock(block *blockReceipts) {
 	for index := 0; index < len(block.results); {
 		w.deliverAfter(func() {
 			for count := 0; index < len(block.results) && count < receiptsPerDelivery; index++ {
-				if id := &block.results[index].ID; filter.mayContain(id) && w.byID[*id] != nil {
+				if later := &block.results[min(index+idmap.PrefetchDistance, len(block.results)-1)].ID; filter.mayContain(later) {
+					w.byID.Prefetch(*later)
+				}
+				if id := &block.results[index].ID; filter.mayContain(id) && w.byID.Get(*id) != nil {
 					w.collectOutcome(*id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
 					count++
 				}
@@ -136,7 +142,7 @@ func (w *waiters) reportDisputed(ids []protocol.TransactionID) {
 
 func (w *waiters) refuseIf(check func(protocol.TransactionID) *protocol.Refusal) {
 	w.deliverAfter(func() {
-		for id := range w.byID {
+		for id := range w.byID.IDs {
 			if refusal := check(id); refusal != nil {
 				w.collectOutcome(id, nodeinfo.Outcome{Refusal: refusal, WasAdmitted: true})
 			}
@@ -153,7 +159,7 @@ func (w *waiters) refuseAll(refusal *protocol.Refusal) {
 }
 
 func (w *waiters) collectOutcome(id protocol.TransactionID, outcome nodeinfo.Outcome) {
-	first := w.byID[id]
+	first := w.byID.Get(id)
 	for entry, hasEntry := first, first != nil; hasEntry; hasEntry = entry != first {
 		if len(entry.batch.ready) == 0 {
 			w.touched = append(w.touched, entry.batch)
@@ -167,7 +173,7 @@ func (w *waiters) collectOutcome(id protocol.TransactionID, outcome nodeinfo.Out
 		entry = next
 	}
 	if !outcome.IsDisputed {
-		delete(w.byID, id)
+		w.byID.Delete(id)
 	}
 }
 

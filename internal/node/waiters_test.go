@@ -28,7 +28,7 @@ func TestEachWaitingEntryGetsExactlyOneFinalOutcome(t *testing.T) {
 		{{Index: 3, Receipt: receipt}, {Index: 7, Receipt: receipt}},
 		{{Index: 5, Refusal: refusal, WasAdmitted: true}},
 	}, actual)
-	require.Empty(t, w.byID)
+	require.Zero(t, w.byID.Len())
 }
 
 func TestDeliveryCanCancelItsOwnBatchWithoutAffectingAnother(t *testing.T) {
@@ -64,7 +64,7 @@ func TestCancellationOfRepeatedIDsTakesLinearTime(t *testing.T) {
 	w.resolveReceipt(&protocol.Receipt{Result: protocol.Result{ID: ids[0]}})
 	cancels[1]()
 	require.Equal(t, []int{0, entryCount, 0}, deliveredCounts)
-	require.Empty(t, w.byID)
+	require.Zero(t, w.byID.Len())
 }
 
 // BenchmarkResolveBlock delivers one validator's share of a block of 50,000 transactions.
