@@ -39,18 +39,20 @@ func (t *admissionTicket) WaitForEarlierBatches() {
 
 // admissionQueue admits a stream's requests. If the reader admitted them, load above the
 // speed of admission would wait in the client instead of being refused. Requests are
-// verified one at a time, read the state concurrently, and enter the mempool in order.
+// verified and read the state concurrently, and enter the mempool in order.
 type admissionQueue struct {
 	service *service
 	// admit is tracker.admitTransactions or tracker.admitIDs.
-	admit   func(context.Context, reservation, *admissionTicket) error
-	workers sync.WaitGroup
+	admit func(context.Context, reservation, *admissionTicket) error
+	// maxVerifyingCount is at most the slots of an admissionLane, in which further requests would delay the client's other streams.
+	maxVerifyingCount int
+	workers           sync.WaitGroup
 
-	mutex       sync.Mutex
-	requests    []reservation
-	isVerifying bool
-	workerCount int
-	lastDone    <-chan struct{}
+	mutex          sync.Mutex
+	requests       []reservation
+	verifyingCount int
+	workerCount    int
+	lastDone       <-chan struct{}
 }
 
 func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
@@ -61,14 +63,15 @@ func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
 func (q *admissionQueue) updateAndStartNext(ctx context.Context, update func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if update(); len(q.requests) == 0 || q.isVerifying || q.workerCount == maxConcurrentAdmissions {
+	if update(); len(q.requests) == 0 || q.verifyingCount == q.maxVerifyingCount || q.workerCount == maxConcurrentAdmissions {
 		return
 	}
 	request := q.requests[0]
 	q.requests[0] = reservation{}
-	endVerification := func() { q.updateAndStartNext(ctx, func() { q.isVerifying = false }) }
+	endVerification := func() { q.updateAndStartNext(ctx, func() { q.verifyingCount-- }) }
 	ticket := &admissionTicket{previousDone: q.lastDone, done: make(chan struct{}), releases: []func(){endVerification}}
-	q.requests, q.isVerifying, q.lastDone = q.requests[1:], true, ticket.done
+	q.requests, q.lastDone = q.requests[1:], ticket.done
+	q.verifyingCount++
 	q.workerCount++
 	q.workers.Go(func() {
 		q.admitRequest(ctx, request, ticket)
