@@ -45,3 +45,24 @@ The fix above ordered birth times, which are wall-clock times. After an override
 **Cost.** Releases 5.0 and 5.1 write no list. If their override leaves the record behind the mark, and release 6 is the next to start, it fences the validator again. An override by release 4 is recognized by the step file, which that release leaves alone. One comparison of times remains, for records of releases 1 to 3, which have no identity: it can add a fence, and never lifts one.
 
 **Test.** `TestImageAfterAnOverrideWithAFastClockIsFenced`, `TestImageAfterAnOverrideByRelease4IsFenced` and `TestCommandAppliesTheMarkOfALaterRuntimeDirectoryAfterAClockStep`. Each fails with the earlier rule.
+
+### Why an override by release 5 is fenced again
+
+No rule can accept that override and also detect every image. Compare two histories, each without a reboot:
+
+1. The node votes up to height 9. Its record is lost, and release 5 overrides it.
+2. Release 5 overrides a lost record under a fast clock, and an image is taken. The clock is corrected. The record is lost again, and the node is fenced, resumes and votes up to height 9. Then the image is restored.
+
+Both end with an overridden record that has no ballot and has cleared fence 1, in a file born after the origin, beside a mark at height 9 whose origin has cleared no fence. The first must sign height 9, and the second must not. Release 5 stored nothing else that orders the override and the mark. With the second loss left out, the origin shows cleared fence 1, but so it does before any second override.
+
+We considered exempting a record that has cleared a higher fence than the origin. That accepts the second history even with a correct clock. Also requiring the later birth time accepts it with a fast one, which is the bug above with one more disk fault. A needless fence costs a repeated command, and the other error signs twice, so the fence stays. `TestImageOfAnOverrideByRelease5IsFencedAfterTheVotesOfAReplacementDisk` fails with the first rule.
+
+### A start in a new runtime directory hid a mark
+
+**Found by** a review of the fix above. A node listed the marks of its other runtime directories as superseded without comparing them with its record. An image that was started once with another directory, even without a vote, was therefore accepted in the original one, where release 5.1 fenced it.
+
+**Fix.** The node checks every mark, as commands do, so it also detects the image in the new directory. It supersedes a mark only once its record has reached it, or has a fence or an override.
+
+**Cost.** A mark that an earlier release left in a retired directory, above the end of an abandoned chain, fences the validator once. Any local user can write below `/dev/shm`, and so can cause a fence, but never lift one.
+
+**Test.** `TestStartOfAnImageInANewRuntimeDirectoryHidesNoMark`.

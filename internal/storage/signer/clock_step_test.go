@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -39,6 +40,41 @@ func TestImageAfterAnOverrideByRelease4IsFenced(t *testing.T) {
 
 		copyRuntimeDirectory(t, fs, image)
 		require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newBallot(lastHeight, 0, protocol.VotePrevote, 2)), ErrFenced)
+	}
+}
+
+// overrideLostRecordAsRelease5 returns a disk whose mark in memory is at height 5.
+func overrideLostRecordAsRelease5(t *testing.T) *memfs.FS {
+	t.Helper()
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.OverrideFence(), signer.Close(), fs.Remove(signer.volatileMark.superseded.path)))
+	return fs
+}
+
+// The image has cleared a higher fence than the mark's writer, exactly as an override that follows the mark has.
+func TestImageOfAnOverrideByRelease5IsFencedAfterTheVotesOfAReplacementDisk(t *testing.T) {
+	fs := overrideLostRecordAsRelease5(t)
+	image := fs.CloneImage()
+	require.NoError(t, errors.Join(fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
+	signer := openWithVolatileMark(t, fs)
+	require.NoError(t, errors.Join(signer.setFence(7), signBallot(signer, newPrevote(9))))
+
+	copyRuntimeDirectory(t, fs, image)
+	require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newBallot(9, 0, protocol.VotePrevote, 2)), ErrFenced)
+}
+
+func TestOverrideByRelease5CanBeRepeatedBeforeOrAfterTheFirstStart(t *testing.T) {
+	for _, hasStarted := range []bool{false, true} {
+		fs := overrideLostRecordAsRelease5(t)
+		if hasStarted {
+			require.NoError(t, openWithVolatileMark(t, fs).Close())
+		}
+		signer := openSigner(t, fs)
+		require.NoError(t, signer.CheckOverride(BlockLog{ReadHeight: func() (uint64, error) { return 4, nil }}))
+		require.NoError(t, errors.Join(signer.OverrideFence(), signer.Close()))
+		require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(5)))
 	}
 }
 

@@ -69,10 +69,6 @@ func TestOverrideByAnEarlierBuildHoldsWithoutBirthTimes(t *testing.T) {
 
 // Release 5 overrides a lost record without lowering the mark in memory, and writes no list of superseded marks.
 func TestOverrideByRelease5HoldsAtTheUpgrade(t *testing.T) {
-	fs, signer := createWithVolatileMark(t)
-	require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory), fs.Remove(markPath)))
-	signer = openSigner(t, fs)
-	require.NoError(t, errors.Join(signer.OverrideFence(), signer.Close(), fs.Remove(signer.volatileMark.superseded.path)))
-	err := signBallot(openWithVolatileMark(t, fs), newPrevote(5))
+	err := signBallot(openWithVolatileMark(t, overrideLostRecordAsRelease5(t)), newPrevote(5))
 	knownissue.ExpectFailure(t, "fenced again", func(t require.TestingT) { require.NotErrorIs(t, err, ErrFenced, "fenced again") })
 }

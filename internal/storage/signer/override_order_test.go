@@ -141,6 +141,22 @@ func TestFencedStartInANewRuntimeDirectoryHidesNoMark(t *testing.T) {
 	require.EqualValues(t, 8, openSigner(t, fileCopy).getForgottenCommitHeight())
 }
 
+func TestStartOfAnImageInANewRuntimeDirectoryHidesNoMark(t *testing.T) {
+	const newDirectory = "/run/other"
+	fs, signer := createWithVolatileMark(t)
+	image := fs.CloneImage()
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(9)), image.MkdirAll(newDirectory)))
+	copyRuntimeDirectory(t, fs, image)
+	conflicting := newBallot(9, 0, protocol.VotePrevote, 2)
+	signer, err := openWithRuntimeDirectory(image, signerDirectory, markPath, newDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	defect := signer.Defect()
+	require.NoError(t, signer.Close())
+
+	require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), conflicting), ErrFenced)
+	require.ErrorIs(t, defect, ErrRestored, "the start in %s must apply the mark in %s", newDirectory, runtimeDirectory)
+}
+
 func TestUnusedOverrideOfAMissingRecordKeepsTheVolatileMark(t *testing.T) {
 	fs, signer := createWithVolatileMark(t)
 	require.NoError(t, signer.Close())

@@ -89,7 +89,7 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // Open locks directory until Close and loads its record. A missing, unreadable or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until a fence or an override. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
-// It also counts as stale while that file is unreadable. Open is for commands: it also searches runtimeRoots for marks of key.
+// It also counts as stale while that file is unreadable. The marks of key below runtimeRoots apply too. Open is for commands.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	return openWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
 }

@@ -87,7 +87,7 @@ func (m *volatileMark) writeOrigin(origin markOrigin) {
 }
 
 // supersedeOthers lets the mark of a node replace those of its earlier runtime directories, which it never lowers.
-// It must follow the write of a record that is not stale.
+// It must follow the write of a record that is not stale, and that has therefore passed detectRollback or got a fence.
 func (m *volatileMark) supersedeOthers() {
 	if m.directory != "" && len(m.others) > 0 {
 		_ = m.superseded.addMarks(m.others...) // After an error, commands still apply those marks.
@@ -108,14 +108,10 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 	return record.checkReaches(m.file.step, m.file.path)
 }
 
-// detectRollback is checkRecord. A command also checks the other marks, because an image may name no runtime
-// directory, or an earlier one. It returns the highest step that is ahead of record.
+// detectRollback is checkRecord for every mark, because the lost votes may have used another runtime
+// directory than this node or the image names. It returns the highest step that is ahead of record.
 func (m *volatileMark) detectRollback(record loadedRecord) (highest protocol.Ballot, rollbackErr error) {
-	marks := []*volatileMark{m}
-	if m.directory == "" {
-		marks = append(marks, m.others...)
-	}
-	for _, checked := range marks {
+	for _, checked := range m.listMarks() {
 		if err := checked.checkRecord(record); err != nil && highest.CompareStep(checked.file.step) < 0 {
 			highest, rollbackErr = checked.file.step, err
 		}
@@ -123,11 +119,12 @@ func (m *volatileMark) detectRollback(record loadedRecord) (highest protocol.Bal
 	return highest, rollbackErr
 }
 
+func (m *volatileMark) listMarks() []*volatileMark { return append([]*volatileMark{m}, m.others...) }
+
 // getHighestHeight returns the highest height in any mark.
-func (m *volatileMark) getHighestHeight() uint64 {
-	height := m.file.step.Height
-	for _, other := range m.others {
-		height = max(height, other.file.step.Height)
+func (m *volatileMark) getHighestHeight() (height uint64) {
+	for _, listed := range m.listMarks() {
+		height = max(height, listed.file.step.Height)
 	}
 	return height
 }
@@ -136,7 +133,7 @@ func (m *volatileMark) getHighestHeight() uint64 {
 // alone, so they still protect other disks until the node starts. It lowers those that cannot be identified, as
 // on a file system without birth times. If discardsVotes, the signed heights are abandoned, so it lowers all.
 func (m *volatileMark) applyOverride(record storedRecord, discardsVotes bool) (err error) {
-	marks := slices.DeleteFunc(append([]*volatileMark{m}, m.others...), func(candidate *volatileMark) bool {
+	marks := slices.DeleteFunc(m.listMarks(), func(candidate *volatileMark) bool {
 		return record.checkReaches(candidate.file.step, candidate.file.path) == nil
 	})
 	if err := m.superseded.addMarks(marks...); err != nil {
