@@ -59,11 +59,11 @@ Random schedules had stopped catching `lock_ignored`. The likely reason is that 
 | Seeds | Mutants, with the first violating seed |
 |---|---|
 | 1 to 5 | `replaced_key_signs_old_formats` 1, `block_acknowledged_before_fsync` 2, `canceled_payment_executes` 2, `former_issuer_keeps_asset` 2, `idempotency_keys_ignored` 2, `quorum_of_exactly_two_thirds` 2, `vote_sent_before_body_is_saved` 2, `vote_sent_before_fsync` 2, `gate_on_version_of_binary` 3, `validator_set_one_height_late` 3, `bodies_loaded_on_event_loop` 4, `certificate_repeats_signer` 4, `certificate_signatures_unchecked` 4, `frozen_balance_pays` 4, `lock_ahead_lacks_own_signature` 4, `lock_ignored` 4, `lock_released_by_older_certificate` 4, `signer_request_never_repeated` 4, `transaction_signatures_unchecked` 4 |
-| 6 to 20 | `block_time_unchecked` 8, `vote_signature_unchecked` 8, `lock_forgotten_at_restart` 14, `divergence_never_reported` 17, `stale_record_replies` 18 |
+| 6 to 20 | `block_time_unchecked` 8, `vote_signature_unchecked` 8, `lock_forgotten_at_restart` 14, `divergence_never_reported` 17, `copied_record_undetected` 18, `stale_record_replies` 18 |
 | 21 to 100 | `confirmation_without_support` 40, `handshake_without_catching_up` 49, `link_states_never_passed_on` 50, `packets_never_relayed` 50, `replay_protection_off` 53, `no_fence_after_lost_disk` 56, `disputes_ignored` 73 |
 | 101 to 3000 | `one_proposer_excludes_transactions` 146, `timeouts_of_a_third_not_joined` 147, `high_water_mark_ignored` 202, `current_without_probe` 300, `subset_of_forbidden_block_proposed` 654 |
 
-`copied_record_undetected` is unconfirmed. Its former version ignored only the inode, which the birth time made harmless, and ran seven minutes on three cores without a violation. The current version ran for 80 s on a busy machine, also without one.
+`copied_record_undetected` once ignored only the file's identity, and passed 3,000 seeds. A copy of a running node's record also lacks its preallocation, which detected it anyway. The mutant now removes every check of the record's files, and `file_identity_ignored` has a test of the signer.
 
 ## Not done
 
