@@ -174,3 +174,11 @@ func (n *network) HandlePeerChange(peer protocol.PublicKey, isConnected bool) {
 func (n *network) HandleDuplicateKey(reportedBy protocol.PublicKey) {
 	n.loop.post(n.loop.urgent, func() { n.replica.HandleDuplicateKey(reportedBy) })
 }
+
+// PaceClients makes the connections of listener share a paced uplink with the peers.
+func (n *Node) PaceClients(listener net.Listener) net.Listener {
+	return n.network.transport.PaceClients(listener)
+}
+
+// PaceClients returns listener, because a node that synchronizes sends its clients no receipts.
+func (*Synchronizer) PaceClients(listener net.Listener) net.Listener { return listener }

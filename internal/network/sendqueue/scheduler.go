@@ -31,6 +31,8 @@ const (
 	PriorityOrigin
 	// PriorityRelay is for data that this node passes on.
 	PriorityRelay
+	// PriorityClient is for replies to clients that share the link.
+	PriorityClient
 	// PriorityRepair is for replies to peers that lack data of the current height.
 	PriorityRepair
 	// PriorityBackground is for committed blocks and snapshots.
@@ -38,8 +40,8 @@ const (
 	priorityCount
 )
 
-// costsPerByte holds the inverse shares. Beside all others, repairs get a tenth of the rate.
-var costsPerByte = [priorityCount]int64{PriorityOrigin: 1, PriorityRelay: 1, PriorityRepair: 4, PriorityBackground: 8}
+// costsPerByte holds the inverse shares.
+var costsPerByte = [priorityCount]int64{PriorityOrigin: 1, PriorityRelay: 1, PriorityClient: 2, PriorityRepair: 4, PriorityBackground: 8}
 
 const (
 	// Unlimited is the rate of a link that needs no pacing.

@@ -62,7 +62,7 @@ func TestPrioritiesDivideTheRateByTheirShares(t *testing.T) {
 	for _, chunk := range sendUntil(&s, 10*time.Second, 20*time.Second) {
 		shares[chunk.Priority] += float64(chunk.End-chunk.Start) / (10 * testRate)
 	}
-	require.InDeltaSlice(t, []float64{0, 8.0 / 19, 8.0 / 19, 2.0 / 19, 1.0 / 19}, shares[:], 0.005)
+	require.InDeltaSlice(t, []float64{0, 8.0 / 23, 8.0 / 23, 4.0 / 23, 2.0 / 23, 1.0 / 23}, shares[:], 0.005)
 	require.True(t, s.TakeLimited())
 }
 

@@ -59,10 +59,11 @@ func (t *Transport) sampleSessions(controller *sendqueue.RateController) (isActi
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	// Clients use the rate, so they count toward the deliveries. They are no evidence of congestion.
+	controller.AddSample(now, &sendqueue.Path{}, sendqueue.Sample{DeliveredBytes: u.clientBytes})
+	isActive, u.clientBytes = isActive || u.clientBytes > 0, 0
 	controller.Update(now, paths, u.scheduler.TakeLimited())
-	u.scheduler.SetRate(controller.GetRate())
-	u.bytesPerSecond.Store(int64(controller.GetRate()))
-	u.grantWrites()
+	u.setRate(controller.GetRate())
 	return isActive
 }
 

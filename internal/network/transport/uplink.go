@@ -9,16 +9,21 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// grantee is a connection of a flow. It must call Take and then Release.
+type grantee interface{ acceptGrant() }
+
 // uplink runs the one scheduler of all connections.
 type uplink struct {
 	// mutex also guards every writer and sendQueue. It is never held during a write, and nothing is locked after it.
 	mutex     sync.Mutex
-	scheduler sendqueue.Scheduler[*writer, queuedFrame]
+	scheduler sendqueue.Scheduler[grantee, queuedFrame]
 	// startedAt is the origin of the scheduler's times.
 	startedAt time.Time
 	// timer calls grantWrites at wakeAt.
 	timer  *time.Timer
 	wakeAt time.Duration
+	// clientBytes were granted to clients since the last sample.
+	clientBytes int
 	// samplingRequests wakes Transport.runSampler.
 	samplingRequests chan struct{}
 	bytesPerSecond   atomic.Int64
@@ -49,6 +54,12 @@ func (u *uplink) grantWrites() {
 		u.wakeAt = 0
 		u.grantWrites()
 	})
+}
+
+func (u *uplink) setRate(bytesPerSecond int) {
+	u.scheduler.SetRate(bytesPerSecond)
+	u.bytesPerSecond.Store(int64(bytesPerSecond))
+	u.grantWrites()
 }
 
 func (u *uplink) startSampling() {

@@ -17,7 +17,7 @@ type writer struct {
 	queues      *[LaneCount]sendQueue
 	writeChunks func([]frameChunk) error
 
-	flow sendqueue.Flow[*writer, queuedFrame]
+	flow sendqueue.Flow[grantee, queuedFrame]
 	// controls holds the payload of the queued control frame of each type.
 	controls                      map[frameType][]byte
 	hasGrant, isRunning, isClosed bool

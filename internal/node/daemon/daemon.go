@@ -37,6 +37,7 @@ type service interface {
 	api.Backend
 	Run(ctx context.Context) error
 	Close() error
+	PaceClients(listener net.Listener) net.Listener
 }
 
 // Run serves until the node fails, or until ctx ends and the node has drained.
@@ -96,7 +97,7 @@ func serve[Service service](
 	defer serveStatements(options, running, server)()
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return server.Serve(running.PaceClients(listener)) })
 	group.Go(func() error {
 		err := running.Run(ctx)
 		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
