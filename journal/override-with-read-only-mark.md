@@ -10,4 +10,4 @@
 
 **Cost.** The operator must make the mark writable or choose another path.
 
-**Test.** `TestOverrideFailsIfTheMarkCannotBeLowered`.
+**Test.** `TestOverrideFailsIfTheMarkCannotBeLowered`. When the bodies moved out of the signer, the command deleted them before this check, a locked one included. `TestRefusedAbandonmentKeepsTheBodies` covers that order.

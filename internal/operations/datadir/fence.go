@@ -26,27 +26,33 @@ func OverrideFence(home string) (protocol.PublicKey, error) {
 // AbandonBlocks lets the stopped validator of home sign the heights after lastHeight again. It
 // requires that the block log ends at lastHeight, and that the signer shows a later block.
 func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
-	return editSigningRecord(home, func(opened *signer.Signer) error {
-		switch height, err := readLogHeight(home); {
-		case err != nil:
-			return err
-		case height != lastHeight:
-			return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
-		case !opened.ShowsCommitAfter(lastHeight):
-			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
-		}
-		if err := moveAbandonedFiles(home, lastHeight); err != nil {
-			return err
-		}
-		store, err := bodies.Open(vfs.OS, config.SignerDirectory(home), 0)
-		if err == nil {
-			err = store.DiscardBlocks()
-		}
-		if err != nil {
-			return fmt.Errorf("discard block bodies: %w", err)
-		}
-		return opened.DiscardVotes()
-	})
+	return editSigningRecord(home, func(opened *signer.Signer) error { return abandonBlocks(opened, home, lastHeight) })
+}
+
+func abandonBlocks(opened *signer.Signer, home string, lastHeight uint64) error {
+	switch height, err := readLogHeight(home); {
+	case err != nil:
+		return err
+	case height != lastHeight:
+		return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
+	case !opened.ShowsCommitAfter(lastHeight):
+		return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
+	}
+	// A record that keeps its lock needs the locked body, so a refusal must precede every change.
+	if err := opened.CheckDiscardVotes(); err != nil {
+		return err
+	}
+	if err := moveAbandonedFiles(home, lastHeight); err != nil {
+		return err
+	}
+	store, err := bodies.Open(vfs.OS, config.SignerDirectory(home), 0)
+	if err == nil {
+		err = store.DiscardBlocks()
+	}
+	if err != nil {
+		return fmt.Errorf("discard block bodies: %w", err)
+	}
+	return opened.DiscardVotes()
 }
 
 // PrepareMove returns the destination ID of the copy in home, for BeginMove.

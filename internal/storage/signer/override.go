@@ -57,6 +57,13 @@ func (s *Signer) storeOverride(record storedRecord, discardsVotes bool) error {
 	return s.volatileMark.applyOverride(s.getRecordOrZero(), discardsVotes)
 }
 
+// CheckDiscardVotes returns the error with which DiscardVotes would refuse, and changes nothing.
+func (s *Signer) CheckDiscardVotes() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.markFile.checkOverride(Record{})
+}
+
 // DiscardVotes is OverrideFence that also forgets the recorded ballots and lock, so that the
 // key can sign their heights again. The operator abandons the blocks that they belong to, and
 // the caller has discarded their bodies, because bodies.Store ignores the heights below a saved one.
