@@ -16,7 +16,7 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 )
 
 func enableStatements(settings *config.Config) { settings.Statements.IsEnabled = true }
@@ -123,7 +123,7 @@ func TestStatementSeparatesCreditsFromFailuresAndDuplicates(t *testing.T) {
 	validator, recipient, key := founders[0], protocol.Address{1}, protocol.IdempotencyKey{Series: protocol.Series{7}, Index: 3}
 	validator.restartWithStatements(latestRelease, "voting")
 	connection := network.newClient(nil, validator)
-	transfer := keyed.Transfer{Transfer: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(25)}, Details: keyed.Details{Key: key}}
+	transfer := record.Payment{Operation: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(25)}, Details: record.Details{Key: key}}
 	for _, operation := range []protocol.Operation{transfer, transfer, protocol.Transfer{To: recipient, Amount: protocol.NewAmount(9e18)}} {
 		transaction, err := connection.Sign(operation, loadgen.DeriveKey(1))
 		require.NoError(t, err)

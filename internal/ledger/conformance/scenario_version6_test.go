@@ -376,12 +376,14 @@ func runInvalidRecordOperations(s *scenario) {
 	s.requireMalformed("retention in format version 4", rawOperation{protocol.Format{Version: 4, Kind: protocol.KindPropose}, codec.Encode(retention)}, DeriveValidatorKey(0))
 }
 
-func TestNetworkThatBeganAtVersion6NeedsNoMigration(t *testing.T) {
+func TestNetworkThatBeganAtVersion6HasOnlyRecords(t *testing.T) {
 	chain, err := NewChain(release.NewRegistry(), record.Version, []uint64{1}, 40)
 	require.NoError(t, err)
 	s, payer := &scenario{Chain: chain, t: t}, DeriveAccountKey(recordPayer)
 	s.addTransaction(succeeded, newIDTransfer("rent", 1), payer)
 	s.addTransaction(protocol.ResultKeyConsumed, newEarlierTransfer(record.DeriveKey("rent")), payer)
+	s.addTransaction(protocol.ResultMigrated, newEarlierTransfer(deriveRelease4Key("rent")), payer)
+	s.addTransaction(protocol.ResultMigrated, keyed.Cancel{Key: newKey(1, 1)}, payer)
 	s.commitBlock("")
 	s.requireBalance(recordPayer, 0, OpeningBalance-1)
 }

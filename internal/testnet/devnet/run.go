@@ -198,6 +198,7 @@ func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
 	config.Trace, config.StartTime, config.DrainTimeout = r.Trace, r.startTime, r.DrainTimeout
 	config.Client, config.NodeCount, config.Genesis = r.loadClient, r.Scenario.Validators, r.summary.GenesisHash
 	config.HistoryPath, config.Progress, config.SignAheadCount = r.getHistoryPath(), &r.progress, r.SignAheadCount
+	config.GenesisVersion = r.network.Genesis.Version
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config.OpenPayer = func(endpoint int) (loadgen.Payer, error) { return r.network.openPayer(ctx, endpoint) }

@@ -37,6 +37,8 @@ type Config struct {
 	// endpoint n modulo NodeCount; lines without a node are spread evenly.
 	NodeCount int
 	Genesis   protocol.Hash
+	// GenesisVersion selects the format of the keyed lines.
+	GenesisVersion protocol.Version
 	// StartTime is zero on the trace clock, the same on every machine.
 	StartTime time.Time
 	// IsSelected picks this machine's lines; nil picks all. Across machines it

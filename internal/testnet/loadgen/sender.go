@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 )
 
 // A full queue blocks the stage before it.
@@ -77,6 +78,7 @@ func enqueueBatch(ctx context.Context, queue chan<- *batch, next *batch) error {
 func (r *runner) signBatches(ctx context.Context, signed chan<- *batch) error {
 	defer close(signed)
 	signer := NewSigner(r.Genesis, r.StartTime)
+	signer.UsesRecordFormats = r.GenesisVersion >= record.Version
 	// One core stays free, so that filling the queue does not delay due lines.
 	workerSlots := make(chan struct{}, max(parallel.WorkerCount()-1, 1))
 	var submissions []submission

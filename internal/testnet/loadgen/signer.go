@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -19,6 +20,9 @@ const validityMs = protocol.MaxValidityMs / 2
 // the genesis hash and the start time, so any machine can resubmit any line.
 // It is safe for concurrent use.
 type Signer struct {
+	// UsesRecordFormats gives keys the formats of version 6, which a network that began at that version requires.
+	UsesRecordFormats bool
+
 	genesis protocol.Hash
 	startMs int64
 	keys    keyCache
@@ -47,6 +51,9 @@ func (s *Signer) buildPayload(operation Operation) protocol.Operation {
 	case KindSettlement:
 		return s.buildSettlement(operation)
 	case KindCancel:
+		if s.UsesRecordFormats {
+			return record.Cancel{Details: record.Details{Key: s.buildIdempotencyKey(operation)}, Asset: operation.Legs[0].Asset}
+		}
 		return keyed.Cancel{Key: s.buildIdempotencyKey(operation), Asset: operation.Legs[0].Asset}
 	default:
 		return s.buildTransfer(operation)
@@ -59,7 +66,9 @@ func (s *Signer) buildSettlement(operation Operation) protocol.Operation {
 		from, to := s.keys.getKey(leg.From).address, s.keys.getKey(leg.To).address
 		payment.Legs[index] = settlement.Leg{From: from, To: to, Asset: leg.Asset, Amount: leg.Amount}
 	}
-	if operation.IsKeyed {
+	if operation.IsKeyed && s.UsesRecordFormats {
+		return record.Payment{Operation: payment, Details: record.Details{Key: s.buildIdempotencyKey(operation)}}
+	} else if operation.IsKeyed {
 		return keyed.Settlement{Settlement: payment, Details: keyed.Details{Key: s.buildIdempotencyKey(operation)}}
 	}
 	return payment
@@ -69,6 +78,8 @@ func (s *Signer) buildTransfer(operation Operation) protocol.Operation {
 	leg := operation.Legs[0]
 	transfer := protocol.Transfer{To: s.keys.getKey(leg.To).address, Asset: leg.Asset, Amount: leg.Amount}
 	switch {
+	case operation.IsKeyed && s.UsesRecordFormats:
+		return record.Payment{Operation: transfer, Details: record.Details{Key: s.buildIdempotencyKey(operation), Reference: operation.Reference}}
 	case operation.IsKeyed:
 		return keyed.Transfer{Transfer: transfer, Details: keyed.Details{Key: s.buildIdempotencyKey(operation), Reference: operation.Reference}}
 	case operation.Reference != "":
@@ -82,6 +93,10 @@ func (s *Signer) buildTransfer(operation Operation) protocol.Operation {
 // the same bytes, so a ledger that confuses the keys of two accounts fails the check.
 func (s *Signer) buildIdempotencyKey(operation Operation) protocol.IdempotencyKey {
 	series := binary.BigEndian.AppendUint64([]byte("loadgen "), uint64(s.startMs))
+	if s.UsesRecordFormats && operation.hasSettlementKey {
+		// The settlement closes its key under every debited account, so no other account may use the series.
+		binary.BigEndian.PutUint64(series, operation.listSigners()[0])
+	}
 	return protocol.IdempotencyKey{Series: protocol.Series(series), Index: operation.KeyIndex}
 }
 

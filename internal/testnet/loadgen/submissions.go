@@ -26,7 +26,7 @@ func (t *Trace) resolveSubmissions(yield func(submission, error) bool) {
 		entry := submission{scheduled: operation, original: operation}
 		if operation.IsKeyed {
 			account := operation.listSigners()[0]
-			entry.original.KeyIndex = keyCounts[account]
+			entry.original.KeyIndex, entry.original.hasSettlementKey = keyCounts[account], operation.Kind == KindSettlement
 			keyCounts[account]++
 		}
 		if operation.TargetLine != 0 {

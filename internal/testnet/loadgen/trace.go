@@ -66,6 +66,8 @@ type Operation struct {
 	PaymentID string
 	// KeyIndex is the index of that key. The sender assigns it; no trace file holds it.
 	KeyIndex uint64
+	// hasSettlementKey means that the key is that of a settlement, also in the line that cancels it.
+	hasSettlementKey bool
 	// TargetLine is the line that a resubmit, resign or cancel refers to.
 	TargetLine uint64
 }

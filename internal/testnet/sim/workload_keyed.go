@@ -5,6 +5,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/settlement"
 )
 
@@ -32,9 +33,24 @@ func (s *simulation) createKeyedTransaction(r random, senderIndex int, leg settl
 	if r.drawBool(20) {
 		operation = keyed.Cancel{Key: payment.key}
 	}
+	if s.ledger.system.PaymentPolicy.HasOnlyRecords {
+		operation = convertToRecordFormat(operation, record.Details{Key: payment.key})
+	}
 	transaction := s.signOperation(operation, validity, getAccountKeys()[payment.senderIndex])
 	s.ledger.keyedPayments[transaction.ID()] = payment
 	return transaction
+}
+
+// convertToRecordFormat serves a network that began at version 6, on which the formats of version 4 fail.
+func convertToRecordFormat(operation protocol.Operation, details record.Details) protocol.Operation {
+	switch operation := operation.(type) {
+	case keyed.Transfer:
+		return record.Payment{Operation: operation.Transfer, Details: details}
+	case keyed.Settlement:
+		return record.Payment{Operation: operation.Settlement, Details: details}
+	default:
+		return record.Cancel{Details: details}
+	}
 }
 
 func (s *simulation) addKeyedPayment(r random, senderIndex int, leg settlement.Leg) *keyedPayment {

@@ -69,9 +69,11 @@ func (e *earlierKeyed) PredictEntry(system *rules.System, keyIndex int, values [
 // Apply reports a closed key even after a migration. Clients of releases 4 and 5 take any other failure for an unpaid payment.
 func (e *earlierKeyed) Apply(context *rules.Context) protocol.ResultCode {
 	firstKeyIndex := context.CountKeys() - e.countKeys()
-	switch stored, status := e.readStatus(context, firstKeyIndex); {
-	case stored.Status == record.StatusAbsent && e.countMigrated(context, firstKeyIndex) == 0:
+	if !context.GetSystem().PaymentPolicy.HasOnlyRecords && e.countMigrated(context, firstKeyIndex) == 0 {
+		// An ID gets a record only once its owner has migrated, so there is none to check.
 		return context.ApplyNested(e.operation, firstKeyIndex)
+	}
+	switch _, status := e.readStatus(context, firstKeyIndex); {
 	case status == keyed.StatusConsumed:
 		return protocol.ResultKeyConsumed
 	case status == keyed.StatusCanceled && !e.isCancel:

@@ -247,11 +247,11 @@ func (l *Ledger) migrateAccount(height uint64, parties parties, migration record
 }
 
 // checkEarlierFormat returns the failure of a keyed payment or cancel of format version 4, or
-// protocol.ResultSucceeded if it executes as in version 5. Before version 6, no account is migrated and no record exists.
+// protocol.ResultSucceeded if it executes as in version 5. Before version 6, no account is migrated.
 func (l *Ledger) checkEarlierFormat(parties parties, key protocol.IdempotencyKey, isCancel bool) protocol.ResultCode {
-	stored, status := l.lookUpKey(parties, key, false)
+	_, status := l.lookUpKey(parties, key, false)
 	switch {
-	case stored.status == keyOpen && !slices.ContainsFunc(parties.accounts, func(account protocol.Address) bool { return l.accountFlags[account]&flagMigrated != 0 }):
+	case !slices.ContainsFunc(parties.accounts, l.isMigrated):
 		return protocol.ResultSucceeded
 	case status == keyConsumed:
 		return protocol.ResultKeyConsumed
