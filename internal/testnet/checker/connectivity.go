@@ -81,7 +81,11 @@ func hasLink(first, second *Observation) bool {
 }
 
 func hasRoutingLink(first, second *Observation) bool {
-	return min(first.Release, second.Release) >= firstRoutingRelease && hasLink(first, second)
+	return canRoute(first) && canRoute(second) && hasLink(first, second)
+}
+
+func canRoute(member *Observation) bool {
+	return cmp.Or(member.ReportedRelease, member.Release) >= firstRoutingRelease
 }
 
 // computeReachability returns whom each member reaches, directly or through other members.

@@ -73,3 +73,8 @@ func TestLivenessCountsPathsThroughRoutingReleases(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedBinaryRoutesByItsReportedRelease(t *testing.T) {
+	require.True(t, hasRoutingLink(&Observation{Release: 1, ReportedRelease: 4}, &Observation{Validator: 1, Release: 3, ReportedRelease: 6}))
+	require.False(t, hasRoutingLink(&Observation{Release: 4, ReportedRelease: 3}, &Observation{Validator: 1, Release: 4}))
+}

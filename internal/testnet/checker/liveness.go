@@ -54,6 +54,8 @@ type Observation struct {
 	Validator int          `json:"validator"`
 	Process   ProcessState `json:"process"`
 	Release   int          `json:"release"`
+	// ReportedRelease differs from Release if the scenario replaces the binary. It is 0 until the process answers.
+	ReportedRelease int `json:"reported_release,omitempty"`
 	// Side is equal for validators that no partition separates.
 	Side string `json:"side,omitempty"`
 	// CutPeers lists the validators whose link with this one is cut in either direction.

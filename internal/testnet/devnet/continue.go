@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,11 @@ func (n *Network) replaceEvents(specification Specification) error {
 		return errors.New("either every scenario of a network has a partition or cut_links event, or none")
 	}
 	plan.Events, plan.Binaries = next.Events, next.Binaries
-	if err := n.checkScenarioBinaries(); err != nil {
+	currentBinaries := map[int]string{}
+	for _, v := range n.validators {
+		currentBinaries[v.index] = v.record.Binary
+	}
+	if err := cmp.Or(plan.CheckPeerReleases(currentBinaries), n.checkScenarioBinaries()); err != nil {
 		return err
 	}
 	for _, v := range n.validators {

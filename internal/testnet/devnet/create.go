@@ -74,6 +74,13 @@ func CreateNetwork(ctx context.Context, specification Specification, options Opt
 	if err := specification.Scenario.Validate(); err != nil {
 		return nil, fmt.Errorf("scenario: %w", err)
 	}
+	initialBinaries := map[int]string{}
+	for index := range specification.Scenario.Validators {
+		initialBinaries[index] = specification.Scenario.GetInitialBinary(index)
+	}
+	if err := specification.Scenario.CheckPeerReleases(initialBinaries); err != nil {
+		return nil, err
+	}
 	if specification.FillerCount > maxFillerCount {
 		return nil, fmt.Errorf("filler balance count is %d, maximum is %d", specification.FillerCount, uint64(maxFillerCount))
 	}

@@ -96,6 +96,7 @@ func TestCreateNetworkRefusesBeforeWriting(t *testing.T) {
 	for expected, modify := range map[string]func(*Specification){
 		"make releases":     func(s *Specification) { s.Scenario.Binaries = nil },
 		"block_interval_ms": func(s *Specification) { s.Scenario.BlockIntervalMs = 0 },
+		"refuses validator": func(s *Specification) { s.Scenario.InitialBinaries = map[int]string{0: "nerova-3", 1: "nerova-6"} },
 		"exceeds 128 bits":  func(s *Specification) { s.Accounts.InitialBalance = protocol.MaxAmount() },
 	} {
 		specification, directory := newTestSpecification(t), filepath.Join(t.TempDir(), "network")

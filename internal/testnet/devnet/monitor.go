@@ -37,6 +37,7 @@ var finalStatuses = []string{
 
 // nodeStatus is the last answer of the current process, or zero before the first.
 type nodeStatus struct {
+	release   int
 	mode      nodeinfo.Mode
 	reason    string
 	height    uint64
@@ -106,7 +107,7 @@ func (v *validator) pollStatus(ctx context.Context) {
 				v.lastCommitTime = time.Now()
 			}
 			v.status = nodeStatus{
-				mode: nodeinfo.Mode(answer.GetMode()), reason: answer.GetReason(), height: answer.GetHeight(),
+				mode: nodeinfo.Mode(answer.GetMode()), reason: answer.GetReason(), height: answer.GetHeight(), release: int(answer.GetRelease()),
 				version: answer.GetProtocolVersion(), isCurrent: answer.GetIsCurrent(), isFresh: true,
 			}
 			v.restarts.recordStatus(v.status)

@@ -71,7 +71,7 @@ func (v *validator) updateState(change func()) {
 	defer v.mutex.Unlock()
 	change()
 	observation := checker.Observation{
-		Validator: v.index, Process: v.state, Release: v.record.Release, Mode: v.status.mode,
+		Validator: v.index, Process: v.state, Release: v.record.Release, ReportedRelease: v.status.release, Mode: v.status.mode,
 		Side: v.network.partitions.GetSide(v.index), CutPeers: v.network.partitions.ListCutPeers(v.index), HasLostDisk: v.record.HasLostDisk,
 		IsByzantine: slices.Contains(v.network.manifest.Scenario.Byzantine, v.index),
 	}
