@@ -62,11 +62,13 @@ func TestMessagesMatchGoldenFile(t *testing.T) {
 }
 
 func TestEarlierReleasesGetOnlyTheKindsThatTheyKnow(t *testing.T) {
-	recipients := []protocol.PublicKey{{4}, {5}}
+	recipients := []protocol.PublicKey{{0}, {4}, {5}}
 	for _, kind := range listKnownKinds() {
 		expected := recipients
 		if kind > lastRelease4Kind {
 			expected = []protocol.PublicKey{{5}}
+		} else if kind > lastUnnegotiatedKind {
+			expected = []protocol.PublicKey{{4}, {5}}
 		}
 		assert.Equal(t, expected, wire.SelectRecipients(kind, recipients, sessionsByRelease{}), "kind %d", kind)
 	}
@@ -76,5 +78,8 @@ func TestEarlierReleasesGetOnlyTheKindsThatTheyKnow(t *testing.T) {
 type sessionsByRelease struct{}
 
 func (sessionsByRelease) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
+	if peer[0] == 0 {
+		return transport.PeerInfo{}, true // A faulty peer can offer no capability.
+	}
 	return transport.PeerInfo{Capabilities: wire.GetCapabilities(int(peer[0]))}, true
 }
