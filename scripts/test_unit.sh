@@ -40,8 +40,8 @@ run_worker() {
 }
 
 run_timed_packages() {
-	local cores process_id process_ids=() status=0
-	claim_directory=$(mktemp -d)
+	local cores index process_id process_ids=() status=0
+	claim_directory=$(mktemp -d) || return
 	trap 'rm -rf "$claim_directory"' EXIT
 	for cores in $("$(dirname "${BASH_SOURCE[0]}")/list_cores.sh" | xargs -n "$CORES_PER_TIMED_PACKAGE" |
 		awk -v count="$CORES_PER_TIMED_PACKAGE" 'NF == count' | tr ' ' ,); do
@@ -51,6 +51,10 @@ run_timed_packages() {
 	((${#process_ids[@]} > 0)) || run_worker || status=1
 	for process_id in ${process_ids[@]+"${process_ids[@]}"}; do
 		wait "$process_id" || status=1
+	done
+	# A worker cannot tell another's claim from a failure of mkdir, such as a full disk.
+	for index in "${!timed_packages[@]}"; do
+		[[ -d $claim_directory/$index ]] || { echo "not tested: ${timed_packages[index]}" >&2 && status=1; }
 	done
 	return "$status"
 }
