@@ -20,7 +20,7 @@ func newAccountCommand() *cobra.Command {
 }
 
 func newAccountShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show ADDRESS", Short: "Print the verified signers of an account", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show ADDRESS", Short: "Print the verified signers of an account, and whether it needs a migration", Args: cobra.ExactArgs(1)}
 	setClientAction(command, func(ledger *client.Client, arguments []string) error {
 		address, err := protocol.ParseAddress(arguments[0])
 		if err != nil {
@@ -30,13 +30,20 @@ func newAccountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mode, err := ledger.GetPaymentMode(command.Context(), address)
+		if err != nil {
+			return err
+		}
 		report := struct {
-			Address protocol.Address `json:"address"`
-			Signers signerSetReport  `json:"signers,omitzero"`
-		}{address, describeSignerSet(signers)}
+			Address        protocol.Address `json:"address"`
+			Signers        signerSetReport  `json:"signers,omitzero"`
+			NeedsMigration bool             `json:"needs_migration,omitempty"`
+		}{address, describeSignerSet(signers), mode == client.PaymentModeUnmigrated}
 		return printResult(command, report, func(w io.Writer) {
 			fmt.Fprintf(w, "Account:\t%s\n", address)
-			report.Signers.writeText(w, "Signers")
+			if report.Signers.writeText(w, "Signers"); report.NeedsMigration {
+				fmt.Fprintln(w, "Payment IDs:\tneed 'nerova account migrate'")
+			}
 		})
 	})
 	return command

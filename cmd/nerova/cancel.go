@@ -55,7 +55,7 @@ func newCancelDraftCommand() *cobra.Command {
 
 func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) {
 	flags := command.Flags()
-	contents := addPaymentQueryFlags(command, keyed.KindCancel, "payment `ID` to close")
+	contents := addPaymentQueryFlags(command, "payment `ID` to close")
 	flags.String(transactionFlag, "", "transaction `file` whose payment ID or idempotency key to close")
 	flags.StringVar(&contents.details.keyText, idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
 	command.Flag("asset").Usage += "; without --payment-id, any that the account has held or issues"

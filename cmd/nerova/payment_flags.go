@@ -12,6 +12,9 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 )
 
+// unknownKind is that of a cancel or a lookup, whose flags do not name the kind of the payment.
+const unknownKind = keyed.KindCancel
+
 // paymentFlags describe a transfer, a mint or a burn.
 type paymentFlags struct {
 	kind                     protocol.Kind
@@ -31,8 +34,8 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 }
 
 // addPaymentQueryFlags adds the flags that name an existing payment, whose contents are optional.
-func addPaymentQueryFlags(command *cobra.Command, kind protocol.Kind, idUsage string) *paymentFlags {
-	f, flags := &paymentFlags{kind: kind, details: &detailFlags{}}, command.Flags()
+func addPaymentQueryFlags(command *cobra.Command, idUsage string) *paymentFlags {
+	f, flags := &paymentFlags{kind: unknownKind, details: &detailFlags{}}, command.Flags()
 	flags.StringVar(&f.details.paymentID, paymentIDFlag, "", idUsage)
 	flags.String(createdAtFlag, "", "creation `time` with which the payment was made")
 	flags.StringVar(&f.recipient, "to", "", "`address` of the payment's recipient")
@@ -54,8 +57,8 @@ func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Cli
 	return f.details.attachDetails(command, ledger, operations[0], sender)
 }
 
-// listOperations returns the payment without its details. For a cancel, whose flags
-// do not name the payment's kind, it returns one of each kind that sender can make.
+// listOperations returns the payment without its details. For unknownKind,
+// it returns one of each kind that sender can make.
 func (f *paymentFlags) listOperations(command *cobra.Command, ledger *client.Client, sender protocol.Address) ([]protocol.Operation, error) {
 	transfer, asset, err := f.parseTransfer(command, ledger)
 	mint, burn := protocol.Mint(transfer), protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}
@@ -66,7 +69,7 @@ func (f *paymentFlags) listOperations(command *cobra.Command, ledger *client.Cli
 		return []protocol.Operation{mint}, checkIssuer(asset, sender)
 	case f.kind == protocol.KindBurn:
 		return []protocol.Operation{burn}, checkIssuer(asset, sender)
-	case f.kind == keyed.KindCancel && sender == asset.Issuer:
+	case f.kind == unknownKind && sender == asset.Issuer:
 		return []protocol.Operation{transfer, mint, burn}, nil
 	default:
 		return []protocol.Operation{transfer}, nil

@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +23,7 @@ func newPaymentStatusCommand() *cobra.Command {
 		Use:   "status --payer ADDRESS --payment-id ID [--to ADDRESS --amount AMOUNT]",
 		Short: "Print the verified status of a payment ID, as its payer or its payee",
 		Long: "Print the verified status of a payment ID. With --to and --amount it compares the contents of a\n" +
-			"transfer too, which a payee must do: without them, 'paid' does not say who was paid what.\n\n" +
+			"transfer, mint or burn, which a payee must do: without them, 'paid' does not say who was\npaid what. For a burn, --to is the issuer.\n\n" +
 			"  paid      the ID is paid\n" +
 			"  conflict  it is paid with other contents, or has another letter case\n" +
 			"  consumed  an earlier release has paid it, and no listed node shows with which contents\n" +
@@ -35,7 +37,7 @@ func newPaymentStatusCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	payerText := flags.String("payer", "", "`address` of the paying account; for a settlement, its lowest debited address")
-	contents := addPaymentQueryFlags(command, protocol.KindTransfer, "payment `ID`")
+	contents := addPaymentQueryFlags(command, "payment `ID`")
 	for _, name := range []string{"payer", paymentIDFlag} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -45,18 +47,23 @@ func newPaymentStatusCommand() *cobra.Command {
 			return newUsageError("--payer: %w", err)
 		}
 		query, err := contents.details.buildQuery(command, payer)
+		operations := []protocol.Operation{nil}
 		if err == nil && contents.hasContents(command) {
-			query.Operation, _, err = contents.parseTransfer(command, ledger)
+			operations, err = contents.listOperations(command, ledger, payer)
+			// A burn has no recipient, so it must not pass for a payment to --to.
+			operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool {
+				return operation.Format().Kind == protocol.KindBurn && !strings.EqualFold(contents.recipient, payer.String())
+			})
 		}
 		if err != nil {
 			return err
 		}
-		resolution, err := ledger.GetPaymentStatus(command.Context(), query)
+		resolution, err := resolveAnyOperation(command, ledger, query, operations)
 		if err != nil {
 			return err
 		}
 		report := paymentStatusReport{
-			Payer: payer, ID: query.ID, Status: resolution.Status, ComparesContents: query.Operation != nil,
+			Payer: payer, ID: query.ID, Status: resolution.Status, ComparesContents: contents.hasContents(command),
 			Height: resolution.Block.Header.Height, TimeMs: resolution.Block.Header.TimeMs,
 		}
 		if consumer := findConsumer(command, ledger, payer, query.ID, resolution); consumer != nil {
@@ -66,6 +73,19 @@ func newPaymentStatusCommand() *cobra.Command {
 		return printResult(command, report, report.writeText)
 	})
 	return command
+}
+
+// resolveAnyOperation returns the first status among operations that is paid, or else the first that is not open.
+func resolveAnyOperation(command *cobra.Command, ledger *client.Client, query client.Payment, operations []protocol.Operation) (selected client.Resolution, _ error) {
+	for _, query.Operation = range operations {
+		resolution, err := ledger.GetPaymentStatus(command.Context(), query)
+		if err != nil || resolution.Status == client.PaymentPaid {
+			return resolution, err
+		} else if selected.Block == nil || selected.Status == client.PaymentOpen {
+			selected = resolution
+		}
+	}
+	return selected, nil
 }
 
 type paymentStatusReport struct {

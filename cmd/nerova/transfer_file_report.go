@@ -74,7 +74,11 @@ func writeRowTable(w io.Writer, rows []batch.RowReport) {
 	}
 	writeLine("LINE", "PAYMENT ID", "TO", "AMOUNT", "STATUS", "REFERENCE")
 	for _, row := range rows {
-		writeLine(row.Line, row.ID, row.To.String(), row.Amount+" "+row.Asset, row.Status, strconv.Quote(row.Reference))
+		reference := strconv.Quote(row.Reference)
+		if row.CreatedMs != 0 {
+			reference += " (created " + formatUnixMs(row.CreatedMs) + ")"
+		}
+		writeLine(row.Line, row.ID, row.To.String(), row.Amount+" "+row.Asset, row.Status, reference)
 	}
 	fmt.Fprintln(w)
 }

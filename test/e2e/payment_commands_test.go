@@ -83,11 +83,14 @@ func TestCommandsPayWithRecords(t *testing.T) {
 		require.Contains(p.t, run(exitCodeConflict, `printf 'payment_id,to,asset,amount\nE1234ABCdef,%s,EUR,1.00\nnew,%s,EUR,1.00\n' $TO $TO > case.csv
 			nerova transfer --key treasury.key --file case.csv`), `spelling "E1234abcDEF"`)
 	})
-	p.runWithRecipient("mint, burn and numbered key", "200", func(_ *payer, run runFunc) {
+	p.runWithRecipient("mint, burn and numbered key", "200", func(p *payer, run runFunc) {
 		const key = " --amount 1 --idempotency-key 0123456789abcdef0123456789abcdef:"
 		for range 2 {
 			run(0, "nerova mint --key treasury.key --asset EUR --amount 1 --to $TO --payment-id issue; nerova burn --key treasury.key --asset EUR --amount 1 --payment-id redeem")
 		}
+		require.Regexp(p.t, "Status: +paid", run(0, status+"issue --to $TO --asset EUR --amount 1"))
+		require.Regexp(p.t, "Status: +conflict", run(0, status+"redeem --to $TO --asset EUR --amount 1"))
+		require.Regexp(p.t, "Status: +paid", run(0, status+"redeem --to $TREASURY --asset EUR --amount 1"))
 		run(0, pay+key+"1")
 		run(exitCodePaidEarlier, pay+key+"1")
 		run(0, "nerova cancel --key treasury.key --from $TREASURY --idempotency-key 0123456789abcdef0123456789abcdef:2")
@@ -120,6 +123,13 @@ func TestCommandsPayWithRecords(t *testing.T) {
 		run(exitCodeNoAnswer, formatScript(old))
 		require.Equal(p.t, []int{2, 1}, []int{p.countResults("dated", "paid"), p.countResults("dated", "too_old")})
 		require.Equal(p.t, 1, strings.Count(run(0, "nerova receipt verify dated.receipts"), "Created:"))
+	})
+	p.runWithRecipient("dated approval", "100", func(p *payer, run runFunc) {
+		createdAt := " --file approved.csv --created-at " + time.Now().UTC().Format(time.DateOnly)
+		require.Contains(p.t, run(0, `printf 'payment_id,to,asset,amount\napproved,%s,EUR,1.00\n' $TO > approved.csv
+			nerova approval create --signer $TREASURY_KEY --output approval --expires 10m`+createdAt+"; nerova approval sign approval --key treasury.key"), "(created ")
+		require.Contains(p.t, run(1, "nerova transfer --approval approval --file approved.csv"), "creation time")
+		require.Contains(p.t, run(0, "nerova transfer --approval approval"+createdAt+"; nerova receipt verify approved.receipts"), "Created:")
 	})
 	p.runWithRecipient("offline", "100", func(p *payer, run runFunc) {
 		const create = "nerova transaction create transfer --signer $TREASURY_KEY --asset EUR --to $TO --amount 1 --payment-id "

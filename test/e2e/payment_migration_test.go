@@ -198,6 +198,8 @@ func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 	for _, script := range []string{single, "nerova" + transfer + file, "nerova approval create" + offline + file, "nerova transaction create transfer" + offline + contents + "listed"} {
 		require.Contains(t, p.requireFailure(script), "nerova account migrate")
 	}
+	show := "nerova account show " + treasury.Address().String()
+	require.Contains(t, p.requireExitCode(0, show), "nerova account migrate")
 	ids := []string{"payment_id", "listed"}
 	for index := range record.MaxListSize {
 		ids = append(ids, fmt.Sprint("other-", index))
@@ -213,6 +215,7 @@ func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 	} {
 		p.requireExitCode(exitCodeConsumed, script)
 	}
+	require.NotContains(t, p.requireExitCode(0, show), "migrate")
 	require.Contains(t, p.requireExitCode(0, "nerova"+transfer+contents+"unlisted"), "paid by an earlier transaction")
 	require.Equal(t, "200", p.getUnits(recipient, 0))
 }
