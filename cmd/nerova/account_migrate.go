@@ -18,7 +18,8 @@ const (
 	release4IDsFlag = "release-4-ids"
 	migrationHelp   = "Once protocol version 6 is active, an account of an older network needs this before it pays or\n" +
 		"cancels a payment ID. Afterwards, clients of releases 4 and 5 can pay no ID or idempotency key\n" +
-		"of the account, nor can the transaction files and approvals that were created before activation.\n\n" +
+		"of the account, nor can the transaction files and approvals that were created before activation.\n" +
+		"Finish those first, and with release 5.1 the payment files that release 4 began.\n\n" +
 		"IDs that release 5 paid stay closed. An ID that release 4 paid could be paid again with other\n" +
 		"contents, unless --release-4-ids lists it. The command may be repeated to list more."
 )

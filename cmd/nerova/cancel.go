@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -100,6 +101,20 @@ func (f *paymentFlags) checkUnpaid(command *cobra.Command, ledger *client.Client
 	return err
 }
 
+// checkDraftUnpaid is checkUnpaid for a transaction file, whose ID an earlier release may also have paid under another of its payers.
+func checkDraftUnpaid(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
+	if len(draft.Payment.Legs) == 0 {
+		return nil
+	}
+	resolution, err := ledger.ResolveTransaction(command.Context(), draft.Body)
+	if err != nil {
+		return &exitError{code: exitNoAnswer, cause: fmt.Errorf("nothing was submitted: check whether the ID is paid: %w", err)}
+	} else if slices.Contains([]client.PaymentStatus{client.PaymentPaid, client.PaymentConflict, client.PaymentConsumed}, resolution.Status) {
+		return fmt.Errorf("nothing was submitted: %w", convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key))
+	}
+	return nil
+}
+
 func checkKeyUnconsumed(command *cobra.Command, ledger *client.Client, account protocol.Address, key protocol.IdempotencyKey) error {
 	status, err := ledger.GetKeyStatus(command.Context(), account, key)
 	if err != nil {
@@ -149,7 +164,7 @@ func loadCancelTarget(command *cobra.Command, ledger *client.Client, sender prot
 	case draft.Payment.Account != sender:
 		return details, false, newUsageError("only account %s can cancel --transaction, but the signer is account %s", draft.Payment.Account, sender)
 	case draft.Payment.ID != "":
-		return record.Details{ID: draft.Payment.ID, CreatedMs: draft.Payment.CreatedMs}, true, nil
+		return record.Details{ID: draft.Payment.ID, CreatedMs: draft.Payment.CreatedMs}, true, checkDraftUnpaid(command, ledger, draft)
 	case draft.Payment.HasRecordFormat:
 		return record.Details{Key: draft.Payment.Key}, true, nil
 	}

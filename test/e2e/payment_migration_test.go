@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/record"
@@ -218,6 +220,34 @@ func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 	require.NotContains(t, p.requireExitCode(0, show), "migrate")
 	require.Contains(t, p.requireExitCode(0, "nerova"+transfer+contents+"unlisted"), "paid by an earlier transaction")
 	require.Equal(t, "200", p.getUnits(recipient, 0))
+}
+
+func TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled(t *testing.T) {
+	t.Parallel()
+	const exitCodeConsumed = 6
+	p, recipient, release4 := startKeyedPayer(t), protocol.Address{1}, getReleasePath(4)
+	payers := []protocol.PublicKey{loadgen.DeriveKey(0).PublicKey(), loadgen.DeriveKey(1).PublicKey()}
+	require.NoError(t, keyfile.Create(p.getPath("other.key"), loadgen.DeriveKey(1)))
+	keyNames := []string{"treasury", "other"}
+	if payers[0].Address().String() < payers[1].Address().String() {
+		slices.Reverse(payers)
+		slices.Reverse(keyNames)
+	}
+	formatLeg := func(index int) string { return fmt.Sprintf("%s,%s,EUR,1.00", payers[index].Address(), recipient) }
+	createSettlement := fmt.Sprintf(" transaction create settlement --payment-id trade --signer %s --signer %s --file %s --output ",
+		payers[0], payers[1], writeLines(t, "from,to,asset,amount", formatLeg(0), formatLeg(1)))
+	row := recipient.String() + ",EUR,1.00"
+	p.requireExitCode(0, fmt.Sprintf("%s%sold.json; for key in treasury other; do %[1]s transaction sign --key $key.key old.json; done; %[1]s transaction submit old.json; "+
+		"%[1]s transfer --key treasury.key --file %[3]s", release4, createSettlement, writeLines(t, "to,asset,amount", row)))
+	p.activateRecords()
+	p.requireExitCode(0, "for key in treasury other; do nerova account migrate --key $key.key; done; nerova"+createSettlement+"new.json")
+	p.requireExitCode(exitCodeConsumed, "nerova cancel --transaction new.json --key "+keyNames[1]+".key")
+	p.requireExitCode(exitCodeConsumed, "nerova transaction create cancel --transaction new.json --output cancel.json --signer "+payers[1].String())
+	withIDs := "nerova transfer --key treasury.key --file " + writeLines(t, "payment_id,to,asset,amount", "inv-4,"+row)
+	require.Contains(t, p.requireExitCode(1, withIDs), "--repeat-release-4-rows")
+	require.Equal(t, "300", p.getUnits(recipient, 0))
+	p.requireExitCode(0, withIDs+" --repeat-release-4-rows")
+	require.Equal(t, "400", p.getUnits(recipient, 0))
 }
 
 func TestFileThatWasBegunBeforeActivationFinishesOnce(t *testing.T) {

@@ -2,8 +2,8 @@
 //
 // The ledger pays a payment ID once, so it rejects a second payment from any file on any
 // machine. The journal only tells this batch's payments from those of others, keeps their
-// receipts and detects a dropped ID. The files named release4_* serve networks that have
-// no payment records yet. journal/payment-file-ids.md gives the reasons.
+// receipts and detects a dropped ID. The files named release4_* serve networks that began
+// without payment records. journal/payment-file-ids.md gives the reasons.
 package batch
 
 import (

@@ -19,7 +19,8 @@ const (
 // rejectEarlierRelease refuses a file beside the state or the results of releases 1 to 4.
 // Those releases identified a row by its contents, so payment IDs would pay it again.
 func rejectEarlierRelease(options Options) error {
-	const advice = "save new payments under a new file name"
+	const advice = "if the account has migrated since, that run fails with result_19, and the not_sent rows of its results are final; " +
+		"save new payments under a new file name"
 	paths := options.Paths
 	names, err := options.FS.List(filepath.Dir(paths.PaymentFile))
 	for _, directory := range append([]string{paths.StateDirectory}, selectLabeledPaths(names, paths.PaymentFile+stateSuffix, stateSuffix)...) {

@@ -66,7 +66,7 @@ func (b *Batch) selectEncoding(ctx context.Context, isFirstPass bool) (err error
 	return nil
 }
 
-// checkEncoding returns the reasons for which the ledger would fail new transactions of rows.
+// checkEncoding returns the reasons for which the ledger would fail new transactions of rows, or would pay them again.
 func (b *Batch) checkEncoding(ctx context.Context, rows []*Row) error {
 	switch approval := b.options.Approval; {
 	case len(rows) == 0:
@@ -85,5 +85,12 @@ func (b *Batch) checkEncoding(ctx context.Context, rows []*Row) error {
 			future.addError(fmt.Errorf("line %d: the creation time %s is in the future", row.line, formatTime(row.createdMs)))
 		}
 	}
-	return future.joinErrors()
+	if future.count > 0 {
+		return future.joinErrors()
+	}
+	// The files of release 4 had no IDs, so no migration can list their rows.
+	if policy, _, err := b.options.Ledger.GetPaymentPolicy(ctx); err != nil || policy.HasOnlyRecords {
+		return err
+	}
+	return b.checkRelease4Rows(ctx, rows)
 }
