@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/bodies"
 	"nerova.example/ledger/internal/storage/signer"
@@ -138,6 +139,26 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	}
 	if p.getStream("durability_check").IntN(durabilityCheckInterval*len(s.hosts)) == 0 {
 		s.checkDurability(p, vote.Ballot)
+	}
+}
+
+// checkCertifiedPrevote treats an unsent prevote of p as sent if the certificate in message holds it. A restarted
+// validator relays its stored lock, whose last signature is its own, while the signer still has the prevote itself.
+func (s *simulation) checkCertifiedPrevote(p *process, message wire.Message) {
+	var certificate *protocol.Certificate
+	switch message := message.(type) {
+	case wire.Bundle:
+		certificate = message.Certificate
+	case wire.Votes:
+		certificate = message.Certificate
+	}
+	if certificate == nil || s.votes.hasSent(p.host, certificate.Ballot) {
+		return
+	}
+	if index, isValidator := s.ledger.getValidators(certificate.Height).FindIndex(p.host.key.PublicKey()); isValidator {
+		if vote, found := certificate.FindVote(index); found {
+			s.checkVote(p, vote)
+		}
 	}
 }
 

@@ -84,6 +84,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	if p.hasLostPower() {
 		return
 	}
+	s.checkCertifiedPrevote(p, message)
 	for _, vote := range listOwnVotes(message) {
 		if vote.Type == protocol.VotePrecommit && !s.votes.hasSent(p.host, vote.Ballot) {
 			s.restartWitness(p)

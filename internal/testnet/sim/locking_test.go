@@ -42,3 +42,20 @@ func TestLockedValidatorPrevotesNoOtherBlock(t *testing.T) {
 		require.Positive(t, conflictingCount)
 	})
 }
+
+func TestPrevoteThatLeavesOnlyInsideACertificateIsChecked(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 4, nil)
+		s.runTicksUntil(3 * time.Second)
+		sender := s.hosts[0]
+		index, _ := s.ledger.system.Validators.FindIndex(sender.key.PublicKey())
+		prevote := protocol.Ballot{Version: s.ledger.system.Version, Height: s.ledger.header.Height + 2, Type: protocol.VotePrevote}
+
+		sender.process.Send(wire.Votes{Certificate: &protocol.Certificate{Ballot: prevote, Signatures: []protocol.CertificateSignature{{ValidatorIndex: uint16(index)}}}})
+
+		require.True(t, s.votes.hasSent(sender, prevote))
+		require.Equal(t, getPower(s.ledger.system.Validators, sender), s.votes.power[prevote])
+		// The signing record lacks the prevote, which a durability check may have reported.
+		s.safetyViolation = nil
+	})
+}
