@@ -60,7 +60,7 @@ The known issue of the first heights after a disk slows down remains. Those heig
 
 - The node's `CallSigner` takes any `signer.Service`, and the simulator already loses requests and replies. An epoch fits into `Request`, and an empty request reads the state.
 - A refusal, such as `ErrConflict`, stops the node, which is right only while the signer has one client. After a grant, the replica must discard its queue and resume the machine from the granted state. `StartVoting` does that only once for each height.
-- The signer does not yet check a prevote against its lock, which [the model](overlap-model.md) requires of a shared signer. It does not verify a lock's signatures either.
+- The signer does not yet check a prevote against its lock, nor that a fence follows its restore. [The model](overlap-model.md) requires both of a shared signer. It does not verify a lock's signatures either.
 - The snapshot synchronizer and `restore` still hold a `*signer.Signer`, for its record and the stale flag. The body store relies on the signer's directory lock.
 - `heightState` holds the replica's own state of a height. The components still have one `BeginHeight` each, and keep a single height.
 

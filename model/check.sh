@@ -125,6 +125,7 @@ check_model "$low_early_fence" fence -DOVERLAP -DEARLY_MARGIN=0
 check_model "$uncommitted_reply" fence -DOVERLAP -DREPLY_COUNTS_EARLY_BALLOT
 check_model "$no_error" restore -DOVERLAP
 check_model "$second_prevote" restore -DOVERLAP -DEARLY_MARGIN=0
+check_model "$second_prevote" restore -DOVERLAP -DOVERLAP_THREE_HEIGHTS
 
 check_model "$no_error" takeover
 check_model "$ignored_lock" takeover -DIGNORE_LOCK
@@ -133,6 +134,7 @@ check_model "$repeated_step" takeover -DDROP_EARLY_BALLOT_AT_COMMIT
 check_model "$repeated_step|$ignored_lock" takeover -DREPLY_BEFORE_SYNC
 check_model "$repeated_step|$ignored_lock" takeover -DMARK_HOLDS_HIGHEST_BALLOT
 check_model "$repeated_step" takeover -DMARK_IGNORES_EARLY_BALLOT
+check_model "$repeated_step|$ignored_lock" takeover -DACCEPT_EARLIER_FENCE
 check_model "$no_error" takeover -DNODE_CHECKS_LOCK
 check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DIGNORE_EPOCH
 check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DGRANT_OMITS_LOCK

@@ -57,8 +57,15 @@ byte repeatCounts[MAX_HEIGHT + 2];
 		self.isStarting = true \
 	}
 
-#define CAN_PREVOTE(height) (!self.isStarting && (height) <= MAX_HEIGHT && (height) > MAX(self.prevoteHeight, self.ballotHeight) && \
+/* The lowest fence forbids every prevote up to MAX_HEIGHT, so only the height after it tests a prevote that follows a restore. */
+#define CAN_PREVOTE(height) (!self.isStarting && (height) <= MAX_HEIGHT + 1 && (height) > MAX(self.prevoteHeight, self.ballotHeight) && \
 	(self.fenceHeight == 0 || (height) > self.fenceHeight + EARLY_MARGIN))
+
+#ifdef OVERLAP_THREE_HEIGHTS
+#define EARLY_HEIGHT (self.head + 3)
+#else
+#define EARLY_HEIGHT (self.head + 2)
+#endif
 
 inline castPrevote(height) {
 	self.prevoteHeight = height;
@@ -83,7 +90,7 @@ end:
 #ifdef OVERLAP
 	/* Only validator 1 prevotes, because no other validator depends on it. */
 	:: d_step { index == 1 && CAN_PREVOTE(self.head + 1) -> castPrevote(self.head + 1) }
-	:: d_step { index == 1 && self.ballotHeight == self.head + 1 && CAN_PREVOTE(self.head + 2) -> castPrevote(self.head + 2) }
+	:: d_step { index == 1 && self.ballotHeight == self.head + 1 && CAN_PREVOTE(EARLY_HEIGHT) -> castPrevote(EARLY_HEIGHT) }
 #endif
 	RESTORE_OPTION(0) RESTORE_OPTION(1) RESTORE_OPTION(2)
 	:: d_step {

@@ -9,6 +9,9 @@
  * The signer checks both, for which a prevote's request names the round of the block's
  * certificate. Safety then needs no epoch. With NODE_CHECKS_LOCK, the node that holds the latest
  * epoch applies the lock that the grant returned, which is safe only without images and backups.
+ *
+ * A signer that detects its restore signs again after a fence from either node. The request can be
+ * late or repeated, so the signer accepts only the fence of a handshake that began after the restore.
  */
 
 #define ROUND_COUNT 3
@@ -24,6 +27,7 @@
 #define STEP(round, type) ((round) * 4 + (type))
 #define LOCK(round, block) (((round) + 1) * BLOCK_COUNT + (block))
 #define EARLY_STEP STEP(0, PREVOTE)
+#define LAST_STEP STEP(ROUND_COUNT - 1, TIMEOUT)
 
 typedef Record {
 	byte height;
@@ -48,6 +52,10 @@ Node nodes[2];
 Node nodeImage;
 /* The lock and the height that a grant has read before it takes effect. */
 Node pendingGrant;
+/* The fence that a node has computed and may send at any later time, and whether its handshake followed the last restore. */
+bool hasPendingFence;
+byte pendingFencedStep;
+bool isPendingFenceFresh;
 
 /* Unknown to the signer: what the key has signed at each height. */
 byte signedSteps[2];
@@ -233,6 +241,35 @@ inline grantEpoch(index) {
 	pendingGrant.lock = 0
 }
 
+/*
+ * fence.pml shows that a handshake bounds what was signed before it began. This is the lowest such fence, as the last
+ * step of the child that it forbids: a fence at the parent includes the early ballots, and step 0 forbids nothing.
+ */
+inline computeFence() {
+	pendingFencedStep = (signedSteps[CHILD] > EARLY_STEP -> LAST_STEP : (signedSteps[PARENT] + signedSteps[CHILD] > 0 -> EARLY_STEP : 0));
+	hasPendingFence = true;
+	isPendingFenceFresh = true
+}
+
+inline storeFence() {
+	if
+	:: pendingFencedStep > 0 && record.height == PARENT ->
+		record.height = CHILD;
+		record.step = 0;
+		record.lock = 0;
+		record.hasEarlyBallot = false
+	:: else
+	fi;
+	record.step = (record.step > pendingFencedStep -> record.step : pendingFencedStep);
+	isFenced = false
+}
+
+#ifdef ACCEPT_EARLIER_FENCE
+#define ACCEPTS_FENCE hasPendingFence
+#else
+#define ACCEPTS_FENCE (hasPendingFence && isPendingFenceFresh)
+#endif
+
 #if defined(NODE_CHECKS_LOCK) && !defined(SIGNER_BACKUP)
 #define CAN_BACK_UP false
 #else
@@ -256,8 +293,9 @@ end:
 	:: d_step { copyNode(nodes[0], nodeImage) }
 #endif
 	:: d_step { CAN_BACK_UP && !isFenced -> copyRecord(savedRecord, record); hasSavedRecord = true }
-	/* fence.pml and restore.pml continue from a detected restore. */
-	:: d_step { hasSavedRecord && !isFenced -> copyRecord(record, savedRecord); isFenced = !COVERS_MARK }
+	:: d_step { hasSavedRecord && !isFenced -> copyRecord(record, savedRecord); isFenced = !COVERS_MARK; isPendingFenceFresh = false }
+	:: d_step { isFenced -> computeFence() }
+	:: d_step { isFenced && ACCEPTS_FENCE -> storeFence() }
 #ifdef REPLY_BEFORE_SYNC
 	/* A power loss then drops the last writes of the record and of the mark. */
 	:: d_step { hasSavedRecord && !isFenced -> copyRecord(record, savedRecord) }
