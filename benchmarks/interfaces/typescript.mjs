@@ -30,6 +30,12 @@ requireSuccess(await measureCall("500 concurrent transfers", () => Promise.all(s
 await measureCall("200 consecutive balances", async () => {
   for (let count = 0; count < 200; count++) assert.ok((await client.getBalance(transfer.to, 0)).amount > 0n);
 });
+const payOnce = async (paymentId) => assert.equal((await client.payOnce(paymentId, transfer, [signer])).receipt.code, "succeeded");
+const idPrefix = `run-${Date.now()}`;
+await measureCall("10 consecutive payments with an ID", async () => {
+  for (let index = 0; index < 10; index++) await payOnce(`${idPrefix}-single-${index}`);
+});
+await measureCall("2,000 concurrent payments with an ID", () => Promise.all(Array.from({ length: 2000 }, (_, index) => payOnce(`${idPrefix}-${index}`))));
 const digest = new Uint8Array(32);
 const signature = await signer.signDigest(digest);
 await measureCall("101 signatures of a certificate", () => {

@@ -24,7 +24,7 @@ const DOMAINS = {
 const KEY_TYPE_ED25519 = 1;
 const MAX_CACHED_ADDRESSES = 10_000;
 
-/** By hexadecimal public key. The check of its order takes as long as twenty signatures. */
+/** By hexadecimal public key. The check of its order is much slower than a signature. */
 const cachedAddresses = new Map<string, string>();
 
 export function computeHash(domain: keyof typeof DOMAINS, ...parts: Uint8Array[]): Uint8Array {
