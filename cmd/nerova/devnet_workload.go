@@ -51,8 +51,11 @@ func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags.Float64Var(&workload.ResubmitShare, "resubmit-share", 0, "share of lines that resubmit an earlier line")
 	flags.Float64Var(&workload.KeyedShare, "keyed-share", 0, "share of payments with an idempotency key (protocol version 4)")
 	flags.Float64Var(&workload.PaymentIDShare, "payment-id-share", 0, "share of payments that the SDK's PayOnce pays, with a payment ID and a reference")
+	flags.Float64Var(&workload.DatedShare, "dated-share", 0, "share of the payments with an ID that have a creation time")
+	flags.DurationVar(&workload.CreationAge, "creation-age", 0, "age of such a payment at its first line")
+	flags.Float64Var(&workload.ConflictShare, "conflict-share", 0, "share of lines that use an earlier payment ID with another amount or letter case")
 	flags.Float64Var(&workload.ResignShare, "resign-share", 0, "share of lines that sign an earlier keyed payment again, or repeat one with a payment ID")
-	flags.Float64Var(&workload.CancelShare, "cancel-share", 0, "share of lines that cancel the key of an earlier payment")
+	flags.Float64Var(&workload.CancelShare, "cancel-share", 0, "share of lines that cancel the key or the ID of an earlier payment")
 	f.generatorFlags = flags
 	commandFlags.AddFlagSet(flags)
 }

@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -45,7 +46,7 @@ type Config struct {
 // BlockSummary is what one Checker found out about one block.
 type BlockSummary struct {
 	HeaderSummary
-	// ClientCount counts the transactions other than validators' signals and
+	// ClientCount counts the transactions other than validators' signals, prunes and
 	// governance, and SentCount those of them that this machine's history lists.
 	ClientCount uint32 `json:"client_count,omitempty"`
 	SentCount   uint32 `json:"sent_count,omitempty"`
@@ -210,10 +211,14 @@ func describeTransaction(record *blocklog.Record, index int) string {
 	return fmt.Sprintf("transaction %s (height %d, index %d)", record.Transactions[index].ID(), record.Header.Height, index)
 }
 
-// isValidatorOperation reports whether the transaction is a signal, a proposer report or
-// governance, which come from validators and not from the trace.
+func isPrune(transaction *protocol.Transaction) bool {
+	return transaction.Format() == record.Prune{}.Format()
+}
+
+// isValidatorOperation reports whether the transaction is a signal, a proposer report, a prune
+// or governance, which come from validators and not from the trace.
 func isValidatorOperation(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
 	return kind == protocol.KindSignal || kind == protocol.KindProposerReport || kind == protocol.KindDelegatedGovernance ||
-		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw
+		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw || isPrune(transaction)
 }

@@ -69,14 +69,20 @@ func TestCallsOfPayOnceAreToldTheTruth(t *testing.T) {
 			f.setStatus(repeatedCall, client.PaymentConflict)
 			f.history[repeatedCall].Payment.SpellingHash++
 		}},
-		"conflict of equal contents": {wrongResult, func(f *fixture) { f.setStatus(repeatedCall, client.PaymentConflict) }},
-		"other contents called paid": {wrongResult, func(f *fixture) { f.setStatus(conflictingCall, client.PaymentPaid) }},
-		"paid ID called open":        {wrongResult, func(f *fixture) { f.setStatus(repeatedCall, client.PaymentOpen) }},
-		"own payment called open":    {wrongResult, func(f *fixture) { f.setStatus(payingCall, client.PaymentOpen) }},
-		"conflict before a payment":  {wrongResult, func(f *fixture) { f.setStatus(overdraftCall, client.PaymentConflict) }},
-		"canceled without a cancel":  {wrongResult, func(f *fixture) { f.setStatus(overdraftCall, client.PaymentCanceled) }},
-		"is_paid with a conflict":    {wrongResult, func(f *fixture) { f.history[conflictingCall].Payment.IsPaid = true }},
-		"paid by an unrelated ID":    {wrongResult, func(f *fixture) { f.history[repeatedCall].PaymentLine = 0 }},
+		"conflict of equal contents":      {wrongResult, func(f *fixture) { f.setStatus(repeatedCall, client.PaymentConflict) }},
+		"other contents called paid":      {wrongResult, func(f *fixture) { f.setStatus(conflictingCall, client.PaymentPaid) }},
+		"paid ID called open":             {wrongResult, func(f *fixture) { f.setStatus(repeatedCall, client.PaymentOpen) }},
+		"own payment called open":         {wrongResult, func(f *fixture) { f.setStatus(payingCall, client.PaymentOpen) }},
+		"conflict before a payment":       {wrongResult, func(f *fixture) { f.setStatus(overdraftCall, client.PaymentConflict) }},
+		"canceled without a cancel":       {wrongResult, func(f *fixture) { f.setStatus(overdraftCall, client.PaymentCanceled) }},
+		"unknown without a creation time": {wrongResult, func(f *fixture) { f.setStatus(repeatedCall, client.PaymentUnknown) }},
+		"unknown with a creation time": {nil, func(f *fixture) {
+			f.setStatus(repeatedCall, client.PaymentUnknown)
+			f.history[repeatedCall].Payment.IsDated = true
+		}},
+		"cancel that paid":        {wrongResult, func(f *fixture) { f.history[payingCall].Payment.IsCancel = true }},
+		"is_paid with a conflict": {wrongResult, func(f *fixture) { f.history[conflictingCall].Payment.IsPaid = true }},
+		"paid by an unrelated ID": {wrongResult, func(f *fixture) { f.history[repeatedCall].PaymentLine = 0 }},
 		"other amount signed": {wrongResult, func(f *fixture) {
 			f.history[payingCall].Payment.ContentsHash++
 			f.history[repeatedCall].Payment.ContentsHash++
@@ -95,6 +101,30 @@ func TestCallsOfPayOnceAreToldTheTruth(t *testing.T) {
 			f := newPaymentIDFixture(t, 0)
 			test.edit(f)
 			requireKinds(t, test.expected, f.evaluateRun().Violations)
+		})
+	}
+}
+
+func TestCanceledIDIsNeitherPaidNorOpen(t *testing.T) {
+	newCall := func(height uint32, status client.PaymentStatus) paymentCall {
+		return paymentCall{PaymentRecord: loadgen.PaymentRecord{Status: status, IsPaid: status == client.PaymentPaid}, receipt: &execution{height: height}}
+	}
+	cancel, paying := newCall(5, client.PaymentCanceled), newCall(6, client.PaymentPaid)
+	cancel.canceled, paying.paid = cancel.receipt, paying.receipt
+	for name, test := range map[string]struct {
+		expected []Kind
+		other    paymentCall
+	}{
+		"open before the cancel":     {nil, newCall(4, client.PaymentOpen)},
+		"canceled after the cancel":  {nil, newCall(6, client.PaymentCanceled)},
+		"canceled before the cancel": {[]Kind{KindWrongResult}, newCall(4, client.PaymentCanceled)},
+		"open after the cancel":      {[]Kind{KindWrongResult}, newCall(6, client.PaymentOpen)},
+		"paid after the cancel":      {[]Kind{KindWrongResult}, paying},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var checker Checker
+			checker.checkCallsOfID([]paymentCall{test.other, cancel})
+			requireKinds(t, test.expected, checker.summary.Violations)
 		})
 	}
 }

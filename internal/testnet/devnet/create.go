@@ -166,6 +166,7 @@ func (n *Network) buildGenesis() (*genesis.Document, error) {
 	}
 	document := genesis.New(genesis.DevnetName, uint64(genesisTime.UnixMilli()), release.NewRegistry().Supported()[plan.InitialRelease-1])
 	document.Parameters.ActivationDelay, document.Parameters.BlockIntervalMs = plan.ActivationDelay, plan.BlockIntervalMs
+	document.PaymentRetentionMs = plan.PaymentRetentionMs
 	for index, validator := range DeriveValidators(plan, n.manifest.Seed) {
 		document.AddValidator(validator.PublicKey, validator.Power, validator.Operator, n.locations[index].formatAddress(peerPortOffset))
 	}

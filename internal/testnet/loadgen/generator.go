@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"nerova.example/ledger/protocol"
 )
@@ -50,8 +53,13 @@ type Workload struct {
 	KeyedShare float64
 	// PaymentIDShare is the share of payments that have a payment ID instead. Such a transfer also has a reference.
 	PaymentIDShare float64
+	// DatedShare is the share of the payments with an ID that have a creation time, which is CreationAge before their first line.
+	DatedShare  float64
+	CreationAge time.Duration
+	// ConflictShare is the share of lines that use an earlier payment ID with another amount or letter case.
+	ConflictShare float64
 	// ResignShare is the share of lines that sign an earlier keyed payment again or repeat
-	// one with an ID, and CancelShare that of the lines that cancel a key.
+	// one with an ID, and CancelShare that of the lines that cancel a key or an ID.
 	ResignShare, CancelShare float64
 }
 
@@ -83,8 +91,13 @@ func (w Workload) validate() error {
 	checkRange("resign share", w.ResignShare, 1)
 	checkRange("cancel share", w.CancelShare, 1)
 	checkRange("payment ID share", w.PaymentIDShare, 1)
-	if w.KeyedShare == 0 && (w.CancelShare > 0 || w.ResignShare > 0 && w.PaymentIDShare == 0) {
-		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share above 0; for a resign share, a payment ID share suffices"))
+	checkRange("dated share", w.DatedShare, 1)
+	checkRange("conflict share", w.ConflictShare, 1)
+	if w.KeyedShare+w.PaymentIDShare == 0 && w.CancelShare+w.ResignShare > 0 {
+		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share or a payment ID share above 0"))
+	}
+	if w.PaymentIDShare == 0 && w.DatedShare+w.ConflictShare > 0 {
+		err = errors.Join(err, errors.New("dated share and conflict share need a payment ID share above 0"))
 	}
 	remainingMs := float64(maxDurationMs)
 	for _, phase := range w.Phases {
@@ -103,8 +116,10 @@ type generator struct {
 	accounts, nodes Zipf
 	nodeOrder       []int
 	newAccountCount uint64
-	// repeatableLines holds keyedLines and the lines with a payment ID.
-	keyedLines, repeatableLines []uint64
+	// repeatableLines holds the lines with a key or a payment ID.
+	repeatableLines []uint64
+	// idPayments holds the payments with an ID, if ConflictShare needs them.
+	idPayments []Operation
 }
 
 func (w Workload) generateOperations(yield func(Operation, error) bool) {
@@ -128,10 +143,26 @@ func (w Workload) generateOperations(yield func(Operation, error) bool) {
 
 func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
 
-// drawEarlierLine draws the age of a payment log-uniformly, so that some are still
+// drawEarlierIndex draws the age of a payment log-uniformly, so that some are still
 // pending and others have long expired.
-func (g *generator) drawEarlierLine(lines []uint64) uint64 {
-	return lines[len(lines)-int(math.Pow(float64(len(lines)), g.keyRandom.Float64()))]
+func (g *generator) drawEarlierIndex(count int) int {
+	return count - int(math.Pow(float64(count), g.keyRandom.Float64()))
+}
+
+func (g *generator) drawEarlierLine() uint64 {
+	return g.repeatableLines[g.drawEarlierIndex(len(g.repeatableLines))]
+}
+
+// drawConflict keeps the creation time, because a later one may pay the ID again once its record is pruned.
+func (g *generator) drawConflict(scheduled Operation) Operation {
+	conflict := g.idPayments[g.drawEarlierIndex(len(g.idPayments))]
+	conflict.Line, conflict.AtMs, conflict.Node, conflict.Legs = scheduled.Line, scheduled.AtMs, scheduled.Node, slices.Clone(conflict.Legs)
+	if g.keyRandom.IntN(2) == 0 {
+		conflict.PaymentID = strings.ToLower(conflict.PaymentID)
+	} else {
+		conflict.Legs[0].Amount = protocol.NewAmount(maxGeneratedAmount + 1)
+	}
+	return conflict
 }
 
 func (g *generator) drawOperation(line uint64, atMs int64) Operation {
@@ -141,11 +172,13 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 		operation.Kind, operation.TargetLine = KindResubmit, firstOperationLine+g.random.Uint64N(line-firstOperationLine)
 		return operation
 	case len(g.repeatableLines) > 0 && g.keyRandom.Float64() < g.ResignShare:
-		operation.Kind, operation.TargetLine = KindResign, g.drawEarlierLine(g.repeatableLines)
+		operation.Kind, operation.TargetLine = KindResign, g.drawEarlierLine()
 		return operation
-	case len(g.keyedLines) > 0 && g.keyRandom.Float64() < g.CancelShare:
-		operation.Kind, operation.TargetLine = KindCancel, g.drawEarlierLine(g.keyedLines)
+	case len(g.repeatableLines) > 0 && g.KeyedShare+g.CancelShare > 0 && g.keyRandom.Float64() < g.CancelShare:
+		operation.Kind, operation.TargetLine = KindCancel, g.drawEarlierLine()
 		return operation
+	case len(g.idPayments) > 0 && g.keyRandom.Float64() < g.ConflictShare:
+		return g.drawConflict(operation)
 	case g.drawBool(g.SettlementShare):
 		operation.Kind, operation.Legs = KindSettlement, g.drawCycle()
 	default:
@@ -174,8 +207,14 @@ func (g *generator) drawIdentity(operation *Operation) {
 		if operation.Kind == KindTransfer {
 			operation.Reference = "INV-" + strconv.FormatUint(operation.Line, 10)
 		}
+		if g.DatedShare > 0 && g.keyRandom.Float64() < g.DatedShare {
+			operation.CreatedAtMs = new(operation.AtMs - g.CreationAge.Milliseconds())
+		}
+		if g.ConflictShare > 0 {
+			g.idPayments = append(g.idPayments, *operation)
+		}
 	case g.keyRandom.Float64() < g.KeyedShare:
-		operation.IsKeyed, g.keyedLines = true, append(g.keyedLines, operation.Line)
+		operation.IsKeyed = true
 	default:
 		return
 	}

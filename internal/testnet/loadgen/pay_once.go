@@ -1,10 +1,12 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
@@ -18,10 +20,11 @@ const maxConcurrentPayments = 250_000
 // Payer is the part of *client.Client that pays the lines with a payment ID.
 type Payer interface {
 	PayOnce(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error)
+	CancelPayment(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error)
 }
 
-// paymentCall is one call of PayOnce. The SDK builds the transactions itself,
-// so the call learns of them as an external signer would: from the digests.
+// paymentCall is one call of PayOnce or CancelPayment. The SDK builds the transactions
+// itself, so the call learns of them as an external signer would: from the digests.
 type paymentCall struct {
 	payer   Payer
 	payment client.Payment
@@ -37,7 +40,7 @@ func (c *paymentCall) recordDigest(digest protocol.Hash) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasReturned {
-		return errors.New("the call of PayOnce to which this signer belongs has returned")
+		return errors.New("the call to which this signer belongs has returned")
 	}
 	if fingerprint := NewFingerprint(digest); !slices.Contains(c.signed, fingerprint) {
 		c.signed = append(c.signed, fingerprint)
@@ -77,7 +80,14 @@ func (r *runner) openPayer(endpoint int) (payer Payer, err error) {
 // preparePayment does the work that can precede the line's send time.
 func (s *Signer) preparePayment(payer Payer, operation Operation, record *HistoryRecord) *paymentCall {
 	call := &paymentCall{payer: payer, payment: client.Payment{ID: operation.PaymentID, Reference: operation.Reference}}
-	for _, account := range operation.listSigners() {
+	if operation.CreatedAtMs != nil {
+		call.payment.CreatedAt = time.UnixMilli(s.startMs + *operation.CreatedAtMs)
+	}
+	accounts := operation.listSigners()
+	if operation.cancelsID {
+		accounts = []uint64{operation.findIDOwner()}
+	}
+	for _, account := range accounts {
 		call.signers = append(call.signers, recordingSigner{s.keys.getKey(account).key, call})
 	}
 	var legHashes []uint64
@@ -87,6 +97,7 @@ func (s *Signer) preparePayment(payer Payer, operation Operation, record *Histor
 	record.Version = keyed.Version
 	record.Payment = &PaymentRecord{
 		ID: operation.PaymentID, ContentsHash: HashContents(legHashes, operation.Reference), SpellingHash: hashSpelling(legHashes, operation.PaymentID),
+		IsCancel: operation.cancelsID, IsDated: operation.CreatedAtMs != nil,
 	}
 	operation.Reference = ""
 	call.payment.Operation = s.buildPayload(operation)
@@ -104,7 +115,11 @@ func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *Hi
 	r.paymentCount.Add(1)
 	unanswered.Go(func() {
 		defer r.paymentCount.Add(-1)
-		result, err := call.payer.PayOnce(ctx, call.payment, call.signers...)
+		send := call.payer.PayOnce
+		if record.Payment.IsCancel {
+			send = call.payer.CancelPayment
+		}
+		result, err := send(ctx, call.payment, call.signers...)
 		record.DoneMs = r.readClockMs()
 		record.setPaymentResult(result, err)
 		record.Payment.Signed = call.closeSigners()
@@ -115,7 +130,7 @@ func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *Hi
 func (r *HistoryRecord) setPaymentResult(result client.PaymentResult, err error) {
 	r.Payment.Status, r.Payment.IsPaid = result.Status, result.IsPaid
 	if result.Receipt == nil {
-		r.setAnswer(nil, err)
+		r.setAnswer(nil, cmp.Or(err, errors.New("the call has a status, but no transaction of its own")))
 		return
 	}
 	r.setAnswer(result.Receipt, nil)

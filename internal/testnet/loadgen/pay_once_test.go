@@ -26,6 +26,12 @@ func (p fakePayer) PayOnce(_ context.Context, _ client.Payment, signers ...proto
 	return client.PaymentResult{Resolution: client.Resolution{Status: client.PaymentPaid}, IsPaid: true, Receipt: fakeReceipt}, nil
 }
 
+func (p fakePayer) CancelPayment(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error) {
+	result, err := p.PayOnce(ctx, payment, signers...)
+	result.Status, result.IsPaid = client.PaymentCanceled, false
+	return result, err
+}
+
 func formatPaymentLine(from int, id string) string {
 	return fmt.Sprintf(`{"at_ms": 5, "op": "transfer", "from": %d, "to": 9, "asset": 0, "amount": 7, "payment_id": %q}`, from, id)
 }
@@ -56,6 +62,23 @@ func TestCallsWithOneIDRunConcurrentlyOnOneMachine(t *testing.T) {
 	require.NotEqual(t, history[0].Payment.ContentsHash, history[2].Payment.ContentsHash)
 }
 
+func TestOwnerCancelsTheIDOfASettlementWithItsCreationTime(t *testing.T) {
+	trace, err := openText(t, headerLine,
+		`{"at_ms": 5, "op": "settlement", "payment_id": "A", "created_at_ms": -20, "legs": [{"from": 2, "to": 1, "asset": 0, "amount": 5}, {"from": 1, "to": 2, "asset": 0, "amount": 4}]}`,
+		`{"at_ms": 9, "op": "cancel", "line": 2}`)
+	require.NoError(t, err)
+	_, history := runTrace(t, trace, &fakeClient{}, func(config *Config) {
+		config.OpenPayer = func(endpoint int) (Payer, error) { return fakePayer(endpoint), nil }
+	})
+	require.Equal(t, []client.PaymentStatus{client.PaymentPaid, client.PaymentCanceled}, []client.PaymentStatus{history[0].Payment.Status, history[1].Payment.Status})
+	require.Equal(t, []uint64{2, 2}, []uint64{history[0].PaymentLine, history[1].PaymentLine})
+
+	cancel := collectValues(t, trace.resolveSubmissions)[1].original
+	call := NewSigner(protocol.Hash{}, time.UnixMilli(1000)).preparePayment(nil, cancel, &HistoryRecord{})
+	require.Equal(t, time.UnixMilli(980), call.payment.CreatedAt)
+	require.Equal(t, []protocol.PublicKey{DeriveKey(cancel.findIDOwner()).PublicKey()}, protocol.ListPublicKeys(call.signers))
+}
+
 func TestSignerFailsOnceItsCallHasReturned(t *testing.T) {
 	call := NewSigner(protocol.Hash{}, time.Time{}).preparePayment(nil, Operation{Legs: []Leg{{}}}, &HistoryRecord{})
 	require.Empty(t, call.closeSigners())
@@ -65,9 +88,9 @@ func TestSignerFailsOnceItsCallHasReturned(t *testing.T) {
 
 func TestUnusablePaymentIDIsReportedWithItsLine(t *testing.T) {
 	for line, expected := range map[string]string{
-		formatPaymentLine(1, ""):                                     "line 3: payment ID",
-		`{"at_ms": 5, "op": "resign", "line": 2, "payment_id": "A"}`: "line 3: payment_id needs a transfer or a settlement",
-		`{"at_ms": 5, "op": "cancel", "line": 2}`:                    `line 3: cancel names line 2, expected a payment with "keyed"`,
+		formatPaymentLine(1, ""):                                      "line 3: payment ID",
+		`{"at_ms": 5, "op": "resign", "line": 2, "payment_id": "A"}`:  "line 3: payment_id needs a transfer or a settlement",
+		`{"at_ms": 5, "op": "cancel", "line": 2, "created_at_ms": 1}`: "line 3: created_at_ms needs a payment_id",
 	} {
 		_, err := openText(t, headerLine, formatPaymentLine(1, "INV-1"), line)
 		require.ErrorContains(t, err, expected)
@@ -77,6 +100,7 @@ func TestUnusablePaymentIDIsReportedWithItsLine(t *testing.T) {
 func TestGeneratedPaymentIDsSurviveATraceFile(t *testing.T) {
 	generated, err := GenerateTrace(Workload{
 		Header: TraceHeader{Accounts: 10, Assets: 1}, Phases: []Phase{{DurationMs: 1000, Rate: 2000}}, PaymentIDShare: 0.5, ResignShare: 0.1,
+		DatedShare: 0.5, CreationAge: time.Second, ConflictShare: 0.02, CancelShare: 0.02,
 	})
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "trace.jsonl")

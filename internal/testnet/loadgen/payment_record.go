@@ -12,9 +12,12 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// PaymentRecord is the part of a HistoryRecord that describes a call of PayOnce.
+// PaymentRecord is the part of a HistoryRecord that describes a call of PayOnce or CancelPayment.
 type PaymentRecord struct {
 	ID string `json:"id"`
+	// IsCancel marks a call of CancelPayment, and IsDated one with a creation time.
+	IsCancel bool `json:"is_cancel,omitempty"`
+	IsDated  bool `json:"is_dated,omitempty"`
 	// Status and IsPaid are those of the client.PaymentResult.
 	Status client.PaymentStatus `json:"status,omitempty"`
 	IsPaid bool                 `json:"is_paid,omitempty"`

@@ -61,7 +61,9 @@ func deriveOperation(scheduled, target Operation) Operation {
 	}
 	derived := target
 	derived.Line, derived.AtMs = scheduled.Line, scheduled.AtMs
-	if scheduled.Kind == KindCancel {
+	if scheduled.Kind == KindCancel && target.PaymentID != "" {
+		derived.cancelsID = true
+	} else if scheduled.Kind == KindCancel {
 		// A cancel has no amount, so it is well-formed even if its payment is not.
 		leg := Leg{Amount: protocol.NewAmount(1)}
 		if len(target.Legs) > 0 {

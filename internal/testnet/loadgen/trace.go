@@ -62,14 +62,19 @@ type Operation struct {
 	Reference string
 	// IsKeyed gives a payment an idempotency key.
 	IsKeyed bool
-	// PaymentID makes the SDK's PayOnce pay the line. A resubmit or resign of that line repeats the call.
+	// PaymentID makes the SDK's PayOnce pay the line. A resubmit or resign of that line repeats the call,
+	// and a cancel calls CancelPayment.
 	PaymentID string
+	// CreatedAtMs, unless it is nil, is the creation time of a payment with a PaymentID.
+	CreatedAtMs *int64
 	// KeyIndex is the index of that key. The sender assigns it; no trace file holds it.
 	KeyIndex uint64
 	// hasSettlementKey means that the key is that of a settlement, also in the line that cancels it.
 	hasSettlementKey bool
 	// TargetLine is the line that a resubmit, resign or cancel refers to.
 	TargetLine uint64
+	// cancelsID makes the sender cancel PaymentID instead of paying it. The sender sets it, like KeyIndex.
+	cancelsID bool
 }
 
 // Phase is an interval with one mean arrival rate, in transactions per second.
@@ -124,9 +129,9 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 		if target == 0 {
 			continue
 		}
-		repeatsID := kind != KindCancel && paymentIDs.addRepeat(operation)
+		repeatsID := paymentIDs.addRepeat(operation)
 		if kind != KindResubmit && !isKeyedPayment[target] && !repeatsID {
-			return nil, fmt.Errorf(`trace line %d: %s names line %d, expected a payment with "keyed": true`, operation.Line, kind, target)
+			return nil, fmt.Errorf(`trace line %d: %s names line %d, expected a payment with "keyed": true or a payment_id`, operation.Line, kind, target)
 		}
 		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit && !repeatsID}
 	}

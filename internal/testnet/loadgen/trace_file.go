@@ -39,12 +39,13 @@ type jsonOperation struct {
 	AtMs *float64      `json:"at_ms"`
 	Kind OperationKind `json:"op"`
 	jsonLeg
-	Reference  string    `json:"reference,omitempty"`
-	Legs       []jsonLeg `json:"legs,omitzero"`
-	IsKeyed    bool      `json:"keyed,omitempty"`
-	PaymentID  *string   `json:"payment_id,omitempty"`
-	TargetLine uint64    `json:"line,omitempty"`
-	Node       *uint16   `json:"node,omitempty"`
+	Reference   string    `json:"reference,omitempty"`
+	Legs        []jsonLeg `json:"legs,omitzero"`
+	IsKeyed     bool      `json:"keyed,omitempty"`
+	PaymentID   *string   `json:"payment_id,omitempty"`
+	CreatedAtMs *int64    `json:"created_at_ms,omitempty"`
+	TargetLine  uint64    `json:"line,omitempty"`
+	Node        *uint16   `json:"node,omitempty"`
 }
 
 // OpenTrace validates a whole trace file, so that a bad line is reported before
@@ -121,6 +122,9 @@ func parseOperation(line uint64, text []byte) (Operation, error) {
 			err = errors.New(`payment_id needs a transfer or a settlement without "keyed"`)
 		}
 	}
+	if operation.CreatedAtMs = parsed.CreatedAtMs; err == nil && parsed.CreatedAtMs != nil && parsed.PaymentID == nil {
+		err = errors.New("created_at_ms needs a payment_id")
+	}
 	return operation, err
 }
 
@@ -164,7 +168,7 @@ func (t *Trace) WriteFile(path string) error {
 func formatOperation(operation Operation) jsonOperation {
 	formatted := jsonOperation{
 		AtMs: new(float64(operation.AtMs)), Kind: operation.Kind,
-		Reference: operation.Reference, IsKeyed: operation.IsKeyed, TargetLine: operation.TargetLine,
+		Reference: operation.Reference, IsKeyed: operation.IsKeyed, TargetLine: operation.TargetLine, CreatedAtMs: operation.CreatedAtMs,
 	}
 	if operation.PaymentID != "" {
 		formatted.PaymentID = &operation.PaymentID

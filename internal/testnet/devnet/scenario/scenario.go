@@ -60,6 +60,8 @@ type Scenario struct {
 	// ActivationDelay is in blocks.
 	ActivationDelay uint64 `json:"activation_delay"`
 	BlockIntervalMs uint64 `json:"block_interval_ms"`
+	// PaymentRetentionMs, unless it is 0, replaces the default. It needs an InitialRelease of 6 or later.
+	PaymentRetentionMs uint64 `json:"payment_retention_ms,omitempty"`
 	// Binaries replaces the binary of a release. A relative path is relative to
 	// the release directory.
 	Binaries map[int]string `json:"binaries,omitempty"`
