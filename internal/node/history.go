@@ -16,6 +16,7 @@ import (
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 )
 
 // pauseRetryDelay is the RetryAfter of a payment that is refused for lack of disk space.
@@ -71,13 +72,13 @@ func (n *Node) MeasureSpareSize(directory string) (int64, error) {
 	return n.network.retainer.ComputeSpareSize(volume), err
 }
 
-// isEmergencyOperation reports whether transaction cancels a payment, replaces signers, or freezes or pauses an asset.
+// isEmergencyOperation reports whether transaction cancels a payment, migrates an account for that, replaces signers, or freezes or pauses an asset.
 func isEmergencyOperation(transaction *protocol.Transaction) bool {
 	format := transaction.Format()
 	if format.Kind == account.KindDelegated {
 		_, format = account.ReadDelegatedPrefix(codec.NewReader(transaction.Payload()))
 	}
-	return slices.Contains([]protocol.Kind{keyed.KindCancel, account.KindSetSigners, account.KindFreeze, account.KindPause}, format.Kind)
+	return slices.Contains([]protocol.Kind{keyed.KindCancel, record.KindMigrate, account.KindSetSigners, account.KindFreeze, account.KindPause}, format.Kind)
 }
 
 // reserveDiskSpace returns the refusal of a new transaction, or nil.

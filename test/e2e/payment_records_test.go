@@ -324,4 +324,8 @@ func TestValidatorsPruneDatedRecords(t *testing.T) {
 	balance, err := ledger.GetBalance(t.Context(), recipient, 0)
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(paymentCount), balance.Amount)
+
+	// A new node replays the creation and the deletion of the records together.
+	follower := c.newClient(nil, founders[0].startFollower("late"))
+	waitUntil(t, func() bool { return follower.WaitForHeight(t.Context(), balance.Block.Header.Height) == nil })
 }

@@ -51,6 +51,7 @@ type transactionDetail struct {
 	Kind      string                  `json:"kind,omitempty"`
 	Reference string                  `json:"reference,omitempty"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	PaymentID string                  `json:"payment_id,omitempty"`
 	Legs      []legDetail             `json:"legs,omitempty"`
 	// Account is set for an operation of an account that has no legs.
 	Account     protocol.Address   `json:"account,omitzero"`
@@ -196,6 +197,14 @@ func describeRefusal(id protocol.TransactionID, refusal *protocol.Refusal) *tran
 	}
 }
 
+// failureMessages has the failures that do not mean that the payment is simply unpaid.
+var failureMessages = map[protocol.ResultCode]string{
+	protocol.ResultKeyConsumed:     "an earlier payment with this idempotency key succeeded, so this duplicate moved nothing; do not pay it again",
+	protocol.ResultAlreadyPaid:     "an earlier payment with this payment ID and these contents succeeded, so this duplicate moved nothing; do not pay it again",
+	protocol.ResultPaymentConflict: "an earlier payment with this payment ID and other contents succeeded, so this one moved nothing",
+	protocol.ResultTooOld:          "this transaction moved nothing, but an earlier payment with this payment ID may have succeeded: see the account's statement",
+}
+
 func describeTransaction(record *blocklog.Record, index int, system *rules.System) (*transactionDetail, error) {
 	decoded, err := payment.Decode(record.Transactions[index].Body())
 	if err != nil {
@@ -204,12 +213,10 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 	result := record.Results[index]
 	transaction := &transactionDetail{
 		ID: result.ID, Status: result.Code.String(), Height: record.Header.Height, Index: index, TimeMs: record.Header.TimeMs,
-		Kind: decoded.Kind, Reference: decoded.Reference, Key: decoded.Key,
+		Kind: decoded.Kind, Reference: decoded.Reference, Key: decoded.Key, PaymentID: decoded.ID,
 	}
-	if result.Code == protocol.ResultKeyConsumed {
-		transaction.Message = "an earlier payment with this idempotency key succeeded, so this duplicate moved nothing; do not pay it again"
-	} else if result.Code != protocol.ResultSucceeded {
-		transaction.Message = "the transaction failed and changed nothing"
+	if result.Code != protocol.ResultSucceeded {
+		transaction.Message = cmp.Or(failureMessages[result.Code], "the transaction failed and changed nothing")
 	}
 	if len(decoded.Legs) == 0 {
 		transaction.Account = decoded.Account

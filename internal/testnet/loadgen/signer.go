@@ -78,7 +78,8 @@ func (s *Signer) buildTransfer(operation Operation) protocol.Operation {
 	leg := operation.Legs[0]
 	transfer := protocol.Transfer{To: s.keys.getKey(leg.To).address, Asset: leg.Asset, Amount: leg.Amount}
 	switch {
-	case operation.IsKeyed && s.UsesRecordFormats:
+	// The format of version 6 cannot encode every reference that is too long. A node refuses it in either.
+	case operation.IsKeyed && s.UsesRecordFormats && len(operation.Reference) <= reference.MaxSize:
 		return record.Payment{Operation: transfer, Details: record.Details{Key: s.buildIdempotencyKey(operation), Reference: operation.Reference}}
 	case operation.IsKeyed:
 		return keyed.Transfer{Transfer: transfer, Details: keyed.Details{Key: s.buildIdempotencyKey(operation), Reference: operation.Reference}}

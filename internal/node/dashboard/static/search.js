@@ -130,6 +130,7 @@ function describeTransaction(transaction) {
       Holder: transaction.restriction?.holder && createAddressLink(transaction.restriction.holder),
       [transaction.status === "succeeded" ? "New signers" : "Requested signers"]: transaction.new_signers && describeSigners(transaction.new_signers),
       Reference: transaction.reference && createExactText(transaction.reference),
+      "Payment ID": transaction.payment_id && createExactText(transaction.payment_id),
       "Idempotency key": transaction.idempotency_key && createCode(transaction.idempotency_key),
     }),
     legs && createTable(legs, [
