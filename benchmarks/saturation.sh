@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Offers RATE transfers a second to VALIDATORS local validators with CORES cores each, after a
 # warm-up, and prints the goodput, the latency of accepted transfers and a validator's CPU time.
-# The load generator uses the remaining cores, or all if fewer than four remain.
+# It uses the caller's cores, which must be one range. The load generator gets the remaining
+# ones, or all if fewer than four remain. DURATION (default: 10s) is the length of the last step.
 #
 # Usage: benchmarks/saturation.sh NEROVA VALIDATORS CORES RATE [FLAG OF `nerova devnet run`...]
 set -euo pipefail
@@ -9,15 +10,16 @@ binary=$(realpath "$1") validator_count=$2 core_count=$3 rate=$4
 shift 4
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
+IFS=- read -r first_core last_core < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status)
 
 cat >"$directory/nerova-6" <<EOF
 #!/usr/bin/env bash
-first_core=\$((\${VALIDATOR_INDEX:-0} * $core_count))
+first_core=\$(($first_core + \${VALIDATOR_INDEX:-0} * $core_count))
 exec taskset -c "\$first_core-\$((first_core + $core_count - 1))" "$binary" "\$@"
 EOF
 chmod +x "$directory/nerova-6"
-first_load_core=$((validator_count * core_count)) last_core=$(($(nproc) - 1))
-if ((last_core - first_load_core < 3)); then first_load_core=0; fi
+first_load_core=$((first_core + validator_count * core_count))
+if ((last_core - first_load_core < 3)); then first_load_core=$first_core; fi
 
 taskset -c "$first_load_core-$last_core" "$binary" devnet run --directory "$directory/run" --release-directory "$directory" \
 	--validators "$validator_count" --node-env 'VALIDATOR_INDEX={index}' --accounts 1000000 --seed 1 --skip-state-scan \
