@@ -10,10 +10,16 @@ const MaxMerklePathLength = 32
 
 // NewMerkleTree builds the tree. It retains leaves.
 func NewMerkleTree(leaves []Hash) *MerkleTree {
+	return NewMerkleTreeInRanges(leaves, func(count int, hashRange func(start, end int)) { hashRange(0, count) })
+}
+
+// NewMerkleTreeInRanges is NewMerkleTree whose levels forEachRange may divide among goroutines.
+// It must call hashRange on disjoint ranges that cover [0, count), and return after those calls.
+func NewMerkleTreeInRanges(leaves []Hash, forEachRange func(count int, hashRange func(start, end int))) *MerkleTree {
 	levels := [][]Hash{leaves}
 	for level := leaves; len(level) > 1; {
 		parents := make([]Hash, (len(level)+1)/2)
-		ComputePairHashes(DomainMerkleNode, level, parents[:len(level)/2])
+		forEachRange(len(level)/2, func(start, end int) { ComputePairHashes(DomainMerkleNode, level[2*start:], parents[start:end]) })
 		if len(level)%2 == 1 {
 			parents[len(parents)-1] = level[len(level)-1]
 		}

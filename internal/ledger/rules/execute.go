@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -99,9 +100,16 @@ func (p *Prefix) buildExecution(input Input, changes *Changes) *Execution {
 	context.advanceActivation(input.NextVersion)
 	changes.Writes, changes.System = append(changes.Writes, listSystemWrites(context.parent, context.system)...), context.system
 	results, leaves := p.joinResults()
-	execution := &Execution{Results: results, ReceiptsTree: protocol.NewMerkleTree(leaves), Changes: *changes}
+	execution := &Execution{Results: results, ReceiptsTree: protocol.NewMerkleTreeInRanges(leaves, hashConcurrently), Changes: *changes}
 	execution.Header = context.definition.buildHeader(context.parent, input, execution)
 	return execution
+}
+
+func hashConcurrently(count int, hashRange func(start, end int)) {
+	_ = parallel.ForEachRange(count, 2*minChunkSize, func(start, end int) error {
+		hashRange(start, end)
+		return nil
+	})
 }
 
 func (input Input) checkFields(config *Config, system *System) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"nerova.example/ledger/internal/platform/hashset"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -72,10 +73,13 @@ func loadOverlay(openReader OpenReaderFunc, steps []step) (_ *overlay, err error
 // assignSlots numbers the distinct keys in order of first use.
 func (o *overlay) assignSlots(steps []step) {
 	accessCount := o.accessOffsets[len(steps)]
-	keys := make([]protocol.Hash, 0, accessCount)
-	for _, step := range steps {
-		keys = append(keys, step.keys...)
-	}
+	keys := make([]protocol.Hash, accessCount)
+	_ = parallel.ForEachRange(len(steps), 4*minChunkSize, func(start, end int) error {
+		for index := start; index < end; index++ {
+			copy(keys[o.accessOffsets[index]:], steps[index].keys)
+		}
+		return nil
+	})
 	o.slots, o.accesses = hashset.NewIn(keys), make([]access, accessCount)
 	for index, slot := range o.slots.InsertAll(keys) {
 		o.accesses[index].slot = slot

@@ -69,8 +69,14 @@ func (p *Prefix) extendAt(timeMs uint64, openReader OpenReaderFunc, transactions
 	if next.results, err = next.context.applySteps(steps, next.overlay); err != nil {
 		return nil, nil, err
 	}
-	next.completeResults(transactions)
-	return next, &Changes{Writes: next.overlay.listWrites(), System: p.context.parent, prefix: next}, nil
+	changes := &Changes{System: p.context.parent, prefix: next}
+	return next, changes, parallel.RunTasks(len(transactions) >= minChunkSize, func() error {
+		next.completeResults(transactions)
+		return nil
+	}, func() error {
+		changes.Writes = next.overlay.listWrites()
+		return nil
+	})
 }
 
 func (p *Prefix) wrapInvalidBlock(err error) error {

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/hashset"
@@ -35,13 +34,11 @@ func (h *Head) canBecome(other *Head) bool {
 	return other.Hash == h.Hash || other.uncommitted != nil && other.Header.ParentHash == h.Hash
 }
 
-// removeIncluded returns positions without those of the transactions that the block holds. b may be nil.
-func (b *uncommittedBlock) removeIncluded(transactions protocol.Transactions, positions []int) []int {
+// containsID reports whether the block holds the transaction. b may be nil.
+func (b *uncommittedBlock) containsID(id protocol.TransactionID) bool {
 	if b == nil {
-		return positions
+		return false
 	}
-	return slices.DeleteFunc(positions, func(position int) bool {
-		_, isIncluded := b.digests.FindIndex(new(transactions[position].ID().Digest()))
-		return isIncluded
-	})
+	_, isIncluded := b.digests.FindIndex(new(id.Digest()))
+	return isIncluded
 }

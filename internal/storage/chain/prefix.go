@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/memorybudget"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 )
@@ -105,9 +106,9 @@ func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.
 		known[position] = position
 	}
 	valid, positions := make(protocol.Transactions, 0, len(transactions)-knownCount), known[knownCount:]
-	for position := knownCount; position < len(transactions); position++ {
-		if c.CanInclude(parent, timeMs, transactions[position]) {
-			valid, positions = append(valid, transactions[position]), append(positions, position)
+	for index, isValid := range c.checkEach(parent, timeMs, transactions[knownCount:]) {
+		if isValid {
+			valid, positions = append(valid, transactions[knownCount+index]), append(positions, knownCount+index)
 		}
 	}
 	committed, err := c.log.FindExecuted(valid, parent.Header.Height+1)
@@ -115,7 +116,19 @@ func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.
 		positions[index] = -1
 	}
 	positions = slices.DeleteFunc(positions, func(position int) bool { return position < 0 })
-	return append(known, parent.uncommitted.removeIncluded(transactions, positions)...), err
+	return append(known, positions...), err
+}
+
+// checkEach returns, for each transaction, whether CanInclude holds and a pending parent lacks it.
+func (c *Chain) checkEach(parent *Head, timeMs uint64, transactions protocol.Transactions) []bool {
+	areValid := make([]bool, len(transactions))
+	_ = parallel.ForEachRange(len(transactions), minConcurrentCount, func(start, end int) error {
+		for index := start; index < end; index++ {
+			areValid[index] = c.CanInclude(parent, timeMs, transactions[index]) && !parent.uncommitted.containsID(transactions[index].ID())
+		}
+		return nil
+	})
+	return areValid
 }
 
 // countEligible returns how many leading transactions ExecuteAhead has found eligible
