@@ -59,6 +59,8 @@ func listBadInputs(t *testing.T, genesis protocol.Hash) []badInput {
 		{"version 2", signOperation(reference.Transfer{Transfer: validTransfer, Reference: "INV-1"}), protocol.RefusalFeatureNotActive},
 		{"version 3", signOperation(settlement.Settlement{Legs: []settlement.Leg{leg, leg}}), protocol.RefusalFeatureNotActive},
 		{"version 4", signOperation(relabeledOperation{validTransfer, protocol.Format{Version: 4, Kind: 1}}), protocol.RefusalFeatureNotActive},
+		{"latest version", signOperation(relabeledOperation{validTransfer, protocol.Format{Version: latestRelease, Kind: 1}}), protocol.RefusalFeatureNotActive},
+		{"future version", signOperation(relabeledOperation{validTransfer, protocol.Format{Version: latestRelease + 1, Kind: 1}}), protocol.RefusalFeatureNotActive},
 	}
 }
 

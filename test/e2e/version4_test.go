@@ -12,6 +12,8 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 )
 
 func TestLatestVersionsRollOutUnderLoadAndStopStaleReleases(t *testing.T) {
@@ -90,19 +92,25 @@ func TestResignedPaymentsSurviveTheRolloutAndFaults(t *testing.T) {
 	)
 }
 
-// requireEqualRefusals submits a keyed transfer to each validator alone.
+// requireEqualRefusals submits a keyed transfer, and one whose format only the latest release has, to each validator alone.
 func (n *testNetwork) requireEqualRefusals() {
 	n.t.Helper()
-	transaction, err := loadgen.NewSigner(n.Genesis.Hash(), time.Now()).SignOperation(loadgen.Operation{
+	keyedTransfer, err := loadgen.NewSigner(n.Genesis.Hash(), time.Now()).SignOperation(loadgen.Operation{
 		Kind: loadgen.KindTransfer, Legs: []loadgen.Leg{{To: 1, Amount: protocol.NewAmount(1)}}, IsKeyed: true,
 	})
 	require.NoError(n.t, err)
-	refusals := make([]*client.InconclusiveRefusalError, len(n.Genesis.Validators))
-	for index := range refusals {
-		_, err := n.client.Submit(n.t.Context(), transaction, client.WithOnlyEndpoint(index), client.WithFirstSubmission())
-		require.ErrorAs(n.t, err, &refusals[index])
-		require.Equal(n.t, protocol.RefusalFeatureNotActive, refusals[index].Code)
-		require.Equal(n.t, refusals[0], refusals[index], "validator %d", index)
+	operation, err := payment.NewRecorded(validTransfer, record.Details{ID: "rent"})
+	require.NoError(n.t, err)
+	recordedTransfer, err := n.client.Sign(operation, senderKey)
+	require.NoError(n.t, err)
+	for _, transaction := range []*protocol.Transaction{keyedTransfer, recordedTransfer} {
+		refusals := make([]*client.InconclusiveRefusalError, len(n.Genesis.Validators))
+		for index := range refusals {
+			_, err := n.client.Submit(n.t.Context(), transaction, client.WithOnlyEndpoint(index), client.WithFirstSubmission())
+			require.ErrorAs(n.t, err, &refusals[index])
+			require.Equal(n.t, protocol.RefusalFeatureNotActive, refusals[index].Code)
+			require.Equal(n.t, refusals[0], refusals[index], "validator %d", index)
+		}
 	}
 }
 
