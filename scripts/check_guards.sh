@@ -78,7 +78,8 @@ check_guard slow "conversion that differs on arm64" internal/ledger/rules/v3/def
 check_guard slow "stricter reference decoder" protocol/reference/reference.go \
 	's/!utf8.ValidString\(reference\)/& || reference[len(reference)-1] == 0x7F/' \
 	"$vectors_pass $releases_test ReleasesAgree" 'release 2 differs from release'
-check_guard slow "burn of the whole balance fails" internal/ledger/rules/v1/issuance.go 's/!hasBalance \|\| !hasSupply/& || balance.IsZero()/' \
+check_guard slow "burn of the whole balance fails" internal/ledger/rules/v1/issuance.go \
+	's/case i.isBurn:/case i.isBurn \&\& context.GetAmount(holderKey) == i.amount:\nreturn protocol.ResultInsufficientFunds\n&/' \
 	"$vectors_pass $releases_test ReleasesAgree" 'differs from release'
 check_guard slow "space allowed in an asset code" protocol/asset.go 's/A-Z0-9\._-/A-Z0-9. _-/' \
 	"$releases_test ReleasesAgreeOnBoundary" 'differs from release'
