@@ -11,15 +11,20 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-type stubBodyStore struct{ err error }
+type stubBodyStore struct {
+	err  error
+	node *consensustest.Node
+}
 
 func (s *stubBodyStore) SaveBlock(*protocol.Block) error { return s.err }
 
-func (*stubBodyStore) StagePayload(protocol.Header, protocol.Transactions) {}
+func (s *stubBodyStore) StagePayload(parent protocol.Header, transactions protocol.Transactions) {
+	s.node.Printf("staged %d transactions after height %d", len(transactions), parent.Height)
+}
 
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
-		bodies := &stubBodyStore{}
+		bodies := &stubBodyStore{node: n}
 		p := NewPipeline(n.Chain, bodies, n.Logger)
 		getInput := func(a consensustest.Arguments) rules.Input {
 			block := n.GetBlock(a.GetString("block"))
@@ -42,7 +47,8 @@ func TestScripts(t *testing.T) {
 			},
 			"execute-outline": func(a consensustest.Arguments) {
 				input := getInput(a)
-				n.RecordEffects(p.ExecuteOutline(n.Now, input, len(input.Transactions), func() (protocol.Transactions, error) { return input.Transactions, nil }))
+				count := max(len(input.Transactions), a.GetInt("count"))
+				n.RecordEffects(p.ExecuteOutline(n.Now, input, count, func() (protocol.Transactions, error) { return input.Transactions, nil }))
 			},
 			"find": func(a consensustest.Arguments) {
 				hash := n.GetBlockHash(a.GetString("block"))

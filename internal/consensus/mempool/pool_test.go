@@ -36,6 +36,7 @@ func TestTransactionsAreForwardedUntilCommittedOrExpired(t *testing.T) {
 	for _, transaction := range (protocol.Transactions{committed, expired, pending, committed}) {
 		require.NoError(t, pool.Add(transaction, nil))
 	}
+	require.Equal(t, []bool{true, false, true}, pool.ContainsEach(protocol.Transactions{pending, signOperation(t, transfer, 1), expired}))
 	requireTaken(t, pool, 4, 2, 1, committed, expired)
 	requireTaken(t, pool, 5, 2, 0, pending)
 
