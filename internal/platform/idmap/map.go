@@ -1,6 +1,6 @@
 // Package idmap maps transaction IDs to values. With 100,000 entries, a Go map takes three or
-// four dependent cache misses for each operation. This one takes one, which Prefetch can overlap
-// with others, because its entries lie in about the order of their use.
+// four dependent cache misses for each operation. This one takes two, which Prefetch overlaps
+// with those of other operations.
 // journal/serial-work.md compares the two.
 package idmap
 
@@ -13,7 +13,7 @@ import (
 )
 
 // PrefetchDistance is the number of operations by which Prefetch should precede the use of an ID.
-const PrefetchDistance = 12
+const PrefetchDistance = 16
 
 const minSlotCount = 16
 
@@ -35,6 +35,9 @@ type Map[V any] struct {
 	slots       []slot
 	entries     []entry[V]
 	freeIndexes []uint32
+	// prefetchedHashes is a ring of the last calls of Prefetch, whose slots have arrived when they are replaced.
+	prefetchedHashes [PrefetchDistance / 2]uint32
+	prefetchCount    uint
 }
 
 func computeHash(id *protocol.TransactionID) uint32 { return uint32(maphash.Bytes(seed, id[:])) }
@@ -42,11 +45,24 @@ func computeHash(id *protocol.TransactionID) uint32 { return uint32(maphash.Byte
 // Len returns the number of IDs.
 func (m *Map[V]) Len() int { return len(m.entries) - len(m.freeIndexes) }
 
-// Prefetch starts to load the slot of id.
+// Prefetch starts to load the slot of id, and the entry of an earlier call's ID.
 func (m *Map[V]) Prefetch(id protocol.TransactionID) {
-	if len(m.slots) > 0 {
-		prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(&m.slots[computeHash(&id)&m.getMask()])), 1))
+	if len(m.slots) == 0 {
+		return
 	}
+	earlier := &m.prefetchedHashes[m.prefetchCount%uint(len(m.prefetchedHashes))]
+	for index := *earlier & m.getMask(); m.slots[index].entryNumber != 0; index = (index + 1) & m.getMask() {
+		if m.slots[index].hash == *earlier {
+			prefetchValue(&m.entries[m.slots[index].entryNumber-1])
+			break
+		}
+	}
+	*earlier, m.prefetchCount = computeHash(&id), m.prefetchCount+1
+	prefetchValue(&m.slots[*earlier&m.getMask()])
+}
+
+func prefetchValue[T any](value *T) {
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
 }
 
 func (m *Map[V]) getMask() uint32 { return uint32(len(m.slots) - 1) }
@@ -92,6 +108,7 @@ func (m *Map[V]) Set(id protocol.TransactionID, value V) {
 
 func (m *Map[V]) allocateEntry() (index uint32) {
 	if count := len(m.freeIndexes); count > 0 {
+		prefetchValue(&m.entries[m.freeIndexes[max(0, count-PrefetchDistance)]])
 		index, m.freeIndexes = m.freeIndexes[count-1], m.freeIndexes[:count-1]
 		return index
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -64,4 +65,41 @@ func TestIDsWithEqualHashesAreDistinct(t *testing.T) {
 		require.Equal(t, []int{0, 2}, []int{m.Get(first), m.Get(second)})
 		return
 	}
+}
+
+// BenchmarkPendingIDs adds the IDs of one block and removes those of an earlier one, in another order.
+func BenchmarkPendingIDs(b *testing.B) {
+	const blockCount, blockLength = 4, 100_000
+	var added, removed [blockCount][]protocol.TransactionID
+	for index := range blockCount * blockLength {
+		added[index%blockCount] = append(added[index%blockCount], newID(index))
+	}
+	for index := range removed {
+		removed[index] = slices.Clone(added[index])
+		rand.Shuffle(blockLength, reflect.Swapper(removed[index]))
+	}
+	measure := func(name string, add, remove func(ids []protocol.TransactionID, index int)) {
+		b.Run(name, func(b *testing.B) {
+			for height := 0; b.Loop(); height++ {
+				for index := range blockLength {
+					add(added[height%blockCount], index)
+				}
+				for index := range blockLength {
+					remove(removed[(height+1)%blockCount], index)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*blockLength), "ns/ID")
+		})
+	}
+	goMap := map[protocol.TransactionID]int{}
+	measure("Go", func(ids []protocol.TransactionID, index int) { goMap[ids[index]] = index },
+		func(ids []protocol.TransactionID, index int) { delete(goMap, ids[index]) })
+	var m Map[int]
+	measure("idmap", func(ids []protocol.TransactionID, index int) {
+		m.Prefetch(ids[min(index+PrefetchDistance, len(ids)-1)])
+		m.Set(ids[index], index)
+	}, func(ids []protocol.TransactionID, index int) {
+		m.Prefetch(ids[min(index+PrefetchDistance, len(ids)-1)])
+		m.Delete(ids[index])
+	})
 }
