@@ -40,7 +40,7 @@ type StatementQuery struct {
 	PageSize uint32
 	// Reference, unless empty, selects the entries with exactly this reference.
 	Reference string
-	// PaymentID, unless empty, selects the entries that carry this ID in any letter case.
+	// PaymentID, unless empty, selects the entries with this ID in any letter case, except those of release 4.
 	PaymentID string
 	// selectsMints asks for the mints that Address issued. Earlier builds return its statement instead.
 	selectsMints bool

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -69,9 +68,10 @@ func (p Payment) Involves(address protocol.Address) bool {
 	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(address) || leg.Credits(address) })
 }
 
-// MatchesFilter reports whether p has exactly reference, and id in any letter case. An empty one matches all.
+// MatchesFilter reports whether p has exactly reference, and the key of id. That key ignores the letter case,
+// and release 5 has paid id with it. An empty argument matches all.
 func (p Payment) MatchesFilter(reference, id string) bool {
-	return (reference == "" || p.Reference == reference) && (id == "" || strings.EqualFold(p.ID, id))
+	return (reference == "" || p.Reference == reference) && (id == "" || p.Key == record.DeriveKey(id))
 }
 
 // ListAssets returns the asset of each leg, or that of the restriction.

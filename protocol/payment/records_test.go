@@ -47,3 +47,15 @@ func TestRecordVectors(t *testing.T) {
 		require.Equal(t, payload, codec.Encode(record.Payment{Operation: plain, Details: details}), vector.Name)
 	}
 }
+
+func TestFilterByIDFindsThePaymentsOfRelease5(t *testing.T) {
+	transfer := protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}
+	earlier, err := AttachDetails(transfer, record.DeriveKey("Rent-1"), "")
+	require.NoError(t, err)
+	for _, operation := range []protocol.Operation{earlier, record.Payment{Operation: transfer, Details: record.Details{ID: "Rent-1"}}} {
+		decoded, err := DecodeOperation(operation, protocol.Address{1})
+		require.NoError(t, err)
+		require.True(t, decoded.MatchesFilter("", "RENT-1"))
+		require.False(t, decoded.MatchesFilter("", "Rent-2"))
+	}
+}

@@ -2,6 +2,7 @@
 import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { ApiError, requireValid } from "./errors.js";
+import { deriveKeyOfId } from "./idempotency.js";
 import type { NodePool } from "./nodes.js";
 import { isPayment, type AssetAmount, type Operation } from "./operations.js";
 import { verifyReceiptMessage, type Receipt } from "./receipt.js";
@@ -25,7 +26,7 @@ export interface StatementQuery {
   pageSize?: number;
   /** Selects the entries with exactly this reference. */
   reference?: string;
-  /** Selects the entries that carry this ID, in any letter case. Only payments of version 6 carry theirs. */
+  /** Selects the entries with this ID in any letter case, except those of release 4. */
   paymentId?: string;
 }
 
@@ -58,10 +59,8 @@ function isBefore(a: Position, b: Position): boolean {
 
 function matchesFilters(operation: Operation, { reference, paymentId }: StatementQuery): boolean {
   const details: Details = isPayment(operation) ? operation : {};
-  return (
-    (!reference || details.reference === reference) &&
-    (!paymentId || details.paymentId?.toLowerCase() === paymentId.toLowerCase())
-  );
+  const key = details.paymentId ? deriveKeyOfId(details.paymentId) : details.idempotencyKey;
+  return (!reference || details.reference === reference) && (!paymentId || key === deriveKeyOfId(paymentId));
 }
 
 export function listLegs({ account, operation }: Pick<DecodedTransaction, "account" | "operation">): Leg[] {

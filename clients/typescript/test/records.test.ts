@@ -396,6 +396,11 @@ test("a network that activates version 6", { timeout: 300_000 }, async (context)
   const earlier = await client.payOnce("release-5", { ...transfer, createdMs: 1n }, [low]);
   await client.payOnce("release-5-swap", swap, [low, high]);
   await client.cancelPayment("release-5-canceled", transfer, [low]);
+  const { entries } = await client.getStatement({ address: transfer.to, paymentId: "RELEASE-5" });
+  assert.deepEqual(
+    entries.map(({ receipt }) => receipt.transactionId),
+    [earlier.receipt.transactionId],
+  );
   for (const paymentId of ["release-4-listed", "release-4-omitted"])
     await settleOperation(attachPaymentId(paymentId, transfer, [low]).release4.payment, low);
 
