@@ -15,6 +15,8 @@ Any commit can become a release while the rules of version 6 still change. A rea
 
 ## Where the limit applies
 
+Wrong guess: the genesis hash covers those two values only through `state_root`, which a node with an existing state never recomputes. Editing them in `genesis.json` keeps the hash and makes that node treat its network as a devnet. That is a known issue until version 6 is frozen.
+
 Capping only the readiness signal would have left a node that executes version 6 from a hand-made genesis, accepts snapshots of it and reports it as supported. A node outside a devnet instead gets a registry without the version. Signals, confirmations, snapshots, metrics and `upgrade check` follow from that registry. If a later build activates the frozen version, this build stops as `unsupported_version`, like any older release, and does not report a digest mismatch.
 
 ## Refusing releases 1 to 3

@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -69,6 +70,26 @@ func TestRealNetworkDoesNotSignalAnUnfrozenVersion(t *testing.T) {
 			waitUntilCurrent("voting", founders...)
 		})
 	}
+}
+
+// The genesis hash covers the name and the assets only through state_root, which an existing home does not recompute.
+func TestEditedGenesisFileDoesNotMakeADevnet(t *testing.T) {
+	t.Parallel()
+	skipIfFrozen(t)
+	network, founders := foundConsortium(t, 1, lastFrozenVersion, func(document *genesis.Document) { document.Parameters.NetworkName = "bank" })
+	founders[0].stop()
+	network.genesis.Parameters.NetworkName = genesis.DevnetName
+	require.NoError(t, network.genesis.Save(config.GenesisPath(founders[0].home)))
+	founders[0].start(latestRelease)
+	var highestVersion uint32
+	founders[0].waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+		highestVersion = slices.Max(append(status.GetSupportedVersions(), 0))
+		return highestVersion > 0
+	})
+
+	knownissue.ExpectFailure(t, "the node supports an unfrozen version", func(t require.TestingT) {
+		require.EqualValues(t, lastFrozenVersion, highestVersion, "the node supports an unfrozen version")
+	})
 }
 
 func TestRealNetworkDoesNotBeginWithAnUnfrozenVersion(t *testing.T) {
