@@ -27,7 +27,8 @@ func newCollectingNetwork(t *seededTest, validatorCount int) *simulation {
 func requireBlockEverySecond(t *seededTest, s *simulation, blockCount int) {
 	t.Helper()
 	startHeight := s.ledger.header.Height
-	s.observeBlock = func(round uint32) { require.Zero(t, round, "a round fails at height %d", s.ledger.header.Height) }
+	failedRoundCount := 0
+	s.observeBlock = func(round uint32) { failedRoundCount += int(round) }
 	for range blockCount {
 		s.runTicksUntil(s.now + time.Second)
 		for _, target := range s.hosts {
@@ -35,6 +36,7 @@ func requireBlockEverySecond(t *seededTest, s *simulation, blockCount int) {
 		}
 	}
 	s.observeBlock = nil
+	requireAtMost(t, failedRoundCount, 0, "a round fails")
 	t.requireNoViolation(s.result)
 	require.InDelta(t, blockCount, s.ledger.header.Height-startHeight, 1)
 }
@@ -173,14 +175,16 @@ func TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum(t *te
 		s := newCollectingNetwork(t, 16)
 		s.runTicksUntil(4 * time.Second)
 		s.cutLinks(s.hosts[:4], func(int, int, int) bool { return true }, false, time.Minute)
-		s.observeSend = func(source *host, message wire.Message) {
+		floodedCount := 0
+		s.observeSend = func(_ *host, message wire.Message) {
 			flooded, _ := message.(wire.LinkStates)
-			require.Empty(t, flooded.States, "%s sends link states at %s", source, s.now)
+			floodedCount += len(flooded.States)
 		}
 		// No other validator can claim a demand either.
 		injectMessage(s.hosts[4], s.hosts[0], wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{wire.ComputeNodeID(s.hosts[1].key.PublicKey())}})
 		s.runTicksUntil(s.now + 10*time.Second)
 		requireBlockEverySecond(t, s, 20)
+		requireAtMost(t, floodedCount, 0, "a validator sends link states")
 	})
 }
 

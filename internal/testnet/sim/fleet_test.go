@@ -35,15 +35,15 @@ func runAtEachStep(t *testing.T, fault FleetFault, releases []int, checkResult f
 func TestPausedThirdCostsOneShortRound(t *testing.T) {
 	runAtEachStep(t, FleetPause, nil, func(t *seededTest, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
-		require.Zero(t, result.ReturnRoundCount, "the return fails a round")
-		require.Less(t, result.MaxBlockGap, 2200*time.Millisecond, "the gap exceeds the limit")
+		requireAtMost(t, result.ReturnRoundCount, 0, "the return fails a round")
+		requireLess(t, result.MaxBlockGap, 2200*time.Millisecond, "the gap exceeds the limit")
 	})
 }
 
 func TestPausedThirdCostsOneRoundBesideEarlierReleases(t *testing.T) {
 	runAtEachStep(t, FleetPause, []int{OldestRelease, release.Number - 1, release.Number}, func(t *seededTest, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
-		require.Less(t, result.MaxBlockGap, 4*time.Second, "the gap exceeds the limit")
+		requireLess(t, result.MaxBlockGap, 4*time.Second, "the gap exceeds the limit")
 	})
 }
 
@@ -51,6 +51,6 @@ func TestSlowMembersOfAnExactQuorumFailNoRound(t *testing.T) {
 	runAtEachStep(t, FleetSlow, nil, func(t *seededTest, result FleetResult) {
 		require.Zero(t, result.FaultRoundCount+result.ReturnRoundCount)
 		require.Greater(t, result.MaxBlockGap, 4*300*time.Millisecond, "each block needs four syncs of the slow disk")
-		require.Less(t, result.MaxBlockGap, 4*time.Second, "the gap exceeds the limit")
+		requireLess(t, result.MaxBlockGap, 4*time.Second, "the gap exceeds the limit")
 	})
 }

@@ -79,7 +79,7 @@ func (l *offeredLoad) requireSettlement(t *seededTest, maxP99 time.Duration) {
 	l.runUntilSettled(t)
 	t.Logf("p99 %s, %d refused", l.computeP99(0), l.refusedCount)
 	require.Zero(t, l.refusedCount)
-	require.Less(t, l.computeP99(0), maxP99, "p99 exceeds the limit")
+	requireLess(t, l.computeP99(0), maxP99, "p99 exceeds the limit")
 }
 
 // Each of the transactions has 76 kB, is validly signed and passes the admission policy.
@@ -140,10 +140,11 @@ func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
 			return false
 		}
 		checkedCount := 0
-		s.observeBlock = func(uint32) {
+		s.observeBlock = func(round uint32) {
 			validators := s.ledger.getValidators(s.ledger.header.Height)
 			for _, destination := range s.hosts {
-				if index, _ := validators.FindIndex(destination.key.PublicKey()); index != int(s.ledger.header.ProposerIndex) {
+				// If round 0 fails, every correct recipient is checked, because the wrongly signed copies may be the cause.
+				if index, _ := validators.FindIndex(destination.key.PublicKey()); round == 0 && index != int(s.ledger.header.ProposerIndex) {
 					continue
 				}
 				for _, id := range forwardedIDs[hostHeight{destination, s.ledger.header.Height}] {

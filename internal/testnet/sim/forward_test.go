@@ -65,6 +65,6 @@ func TestLaggingNodeForwardsBeforeTheCutoff(t *testing.T) {
 		submittedCount := len(ids)
 		repeated := slices.DeleteFunc(ids, func(id protocol.TransactionID) bool { return forwardCounts[id] <= 1 })
 		t.Logf("%d of %d transactions were forwarded again", len(repeated), submittedCount)
-		require.Less(t, len(repeated), submittedCount/50, "too many transactions are forwarded again")
+		requireLess(t, len(repeated), submittedCount/50, "too many transactions are forwarded again")
 	})
 }

@@ -1,149 +1,205 @@
 package sim
 
-// knownFailures lists, by scenario, the assertions that open bugs fail, with the failing and the measured
-// number of seeds. docs/known-issues.md names each test, and docs/simulator.md says how to measure a row.
-// A key that ends in "*" covers cases that share a cause, and has the numbers of the worst one.
+// knownFailures lists, by scenario, the assertions that open bugs fail, with the failing and the measured number of
+// seeds, and the largest tolerated miss. docs/known-issues.md names each test, and docs/simulator.md says how to measure a row.
 var knownFailures = map[string][]knownFailure{
 	"TestAnotherProposerCommitsTheRoundAfterAFailedOne/abandon_outline": {
-		{"empty blocks commit", 1, 40},
+		{"empty blocks commit", 1, 40, 6},
 	},
 	"TestBlocksAdaptToTheSlowLinkOfANeededValidator": {
-		{"heights still fail", 6, 40},
+		{"heights still fail", 5, 40, 4},
 	},
 	"TestBurstIsNotRefusedDuringConcurrentCheckpoints": {
-		{"payments are refused", 40, 40},
+		{"payments are refused", 40, 40, unbounded},
 	},
 	"TestBurstOverASlowLinkCausesNoEmptyBlock": {
-		{"heights end in an empty block", 37, 40},
+		{"heights end in an empty block", 37, 40, unbounded},
 	},
 	"TestDisputedTransactionFailsNoRound": {
-		{"disputes fail rounds", 40, 40},
+		{"disputes fail rounds", 40, 40, unbounded},
 	},
 	"TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer": {
-		{"a round fails", 2, 40},
+		{"a round fails", 2, 40, 6},
 	},
-	"TestExactQuorumCommitsAcrossMissingLink/*": {
-		{"p99 exceeds the limit", 2, 40},
+	"TestExactQuorumCommitsAcrossMissingLink/one_way_false": {
+		{"p99 exceeds the limit", 2, 40, 1},
 	},
 	"TestExcessLoadOnAnExactQuorumKeepsTheGapBound": {
-		{"the gap exceeds the bound", 1, 40},
+		{"the gap exceeds the bound", 1, 40, 4},
 	},
 	"TestExcessLoadOnAnExactQuorumKeepsTheLatencyLimit": {
-		{"p99 exceeds the limit", 40, 40},
+		{"p99 exceeds the limit", 40, 40, unbounded},
 	},
 	"TestFailedRoundsMultiplyNeitherBytesNorExecutions": {
-		{"transfers are sent again", 40, 40},
-		{"transfers are executed again", 40, 40},
+		{"transfers are sent again", 40, 40, unbounded},
+		{"transfers are executed again", 40, 40, unbounded},
 	},
-	"TestFaultyProposersAreSuspended/*": {
-		{"p99 exceeds the limit", 9, 40},
+	"TestFaultyProposersAreSuspended/abandon_outline": {
+		{"p99 exceeds the limit", 3, 40, 8},
+	},
+	"TestFaultyProposersAreSuspended/forge_proposal": {
+		{"p99 exceeds the limit", 1, 40, 2},
+	},
+	"TestFaultyProposersAreSuspended/omit_all_transactions": {
+		{"p99 exceeds the limit", 1, 40, 2},
+	},
+	"TestFaultyProposersAreSuspended/propose_late": {
+		{"p99 exceeds the limit", 2, 40, 2},
 	},
 	"TestFaultyProposersAreSuspended/propose_without_offer": {
-		{"a faulty proposer is not suspended", 7, 40},
+		{"a faulty proposer is not suspended", 7, 40, 1},
+		{"p99 exceeds the limit", 9, 40, 7},
 	},
-	"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/*": {
-		{"p99 exceeds the limit", 3, 40},
+	"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/abandon_outline": {
+		{"p99 exceeds the limit", 2, 40, 12},
+	},
+	"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/withhold_block": {
+		{"p99 exceeds the limit", 3, 40, 12},
 	},
 	"TestFaultyRelaysDelayNoBlock": {
-		{"the relays delay a block", 7, 40},
+		{"the relays delay a block", 7, 40, 4},
 	},
 	"TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound": {
-		{"the gap exceeds the bound", 40, 40},
+		{"the gap exceeds the bound", 40, 40, unbounded},
 	},
 	"TestFloodOfMoreThanABlockDisplacesNoPayment/3000": {
-		{"p99 exceeds the limit", 1, 48},
+		{"p99 exceeds the limit", 1, 48, 0.2},
 	},
 	"TestGoodputStaysNearTheCapacityUnderCPUOverload": {
-		{"the goodput collapses", 37, 40},
-		{"no payment settles", 38, 40},
-		{"transfers are sent again", 40, 40},
-		{"transfers are executed again", 39, 40},
+		{"the goodput collapses", 37, 40, unbounded},
+		{"no payment settles", 38, 40, unbounded},
+		{"transfers are sent again", 40, 40, unbounded},
+		{"transfers are executed again", 39, 40, unbounded},
 	},
 	"TestLaggingNodeForwardsBeforeTheCutoff": {
-		{"too many transactions are forwarded again", 1, 40},
+		{"too many transactions are forwarded again", 1, 40, 8},
 	},
 	"TestLateCertificateDoesNotSplitTheLeaderlessRound": {
-		{"the gap exceeds the bound", 4, 4},
+		{"the gap exceeds the bound", 4, 4, unbounded},
 	},
 	"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum": {
-		{"sends link states", 4, 40},
-		{"a round fails", 4, 40},
+		{"sends link states", 4, 40, 750},
+		{"a round fails", 4, 40, 4},
 	},
 	"TestNarrowLinksCarryALoadThatFitsThem": {
-		{"the goodput collapses", 15, 20},
-		{"p99 exceeds the limit", 19, 20},
-		{"transfers are sent again", 7, 20},
+		{"the goodput collapses", 15, 20, unbounded},
+		{"p99 exceeds the limit", 19, 20, unbounded},
+		{"transfers are sent again", 7, 20, unbounded},
 	},
 	"TestNetworkCommitsWhatASlowLinkCarries": {
-		{"the throughput is too low", 1, 40},
+		{"the throughput is too low", 1, 40, 1900},
 	},
 	"TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet": {
-		{"no block follows", 40, 40},
+		{"no block follows", 40, 40, unbounded},
 	},
 	"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip": {
-		{"is correct, but suspended", 6, 40},
+		{"is correct, but suspended", 6, 40, 1},
 	},
-	"TestOneIncidentSuspendsNoCorrectProposer/partitions*": {
-		{"is correct, but suspended", 1, 40},
+	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s": {
+		{"is correct, but suspended", 2, 40, 1},
 	},
 	"TestOutdatedStatusDoesNotExcludeValidator/lost_offer_after_withdrawal": {
-		{"a peer is not live", 1, 40},
+		{"a peer is not live", 1, 40, 1},
 	},
 	"TestPathOfManyRelaysKeepsTheGapBound": {
-		{"the gap exceeds the bound", 0, 40},
+		{"the gap exceeds the bound", 0, 40, unbounded},
 	},
-	"TestPausedThirdCostsOneRoundBesideEarlierReleases/*": {
-		{"the gap exceeds the limit", 2, 40},
+	"TestPausedThirdCostsOneRoundBesideEarlierReleases/30ms": {
+		{"the gap exceeds the limit", 1, 40, 1},
 	},
-	"TestPausedThirdCostsOneShortRound/*": {
-		{"the return fails a round", 3, 40},
-		{"the gap exceeds the limit", 3, 40},
+	"TestPausedThirdCostsOneRoundBesideEarlierReleases/800ms": {
+		{"the gap exceeds the limit", 1, 48, 1},
+	},
+	"TestPausedThirdCostsOneRoundBesideEarlierReleases/90ms": {
+		{"the gap exceeds the limit", 1, 48, 1},
+	},
+	"TestPausedThirdCostsOneRoundBesideEarlierReleases/950ms": {
+		{"the gap exceeds the limit", 2, 40, 1},
+	},
+	"TestPausedThirdCostsOneShortRound/30ms": {
+		{"the return fails a round", 1, 48, 1},
+		{"the gap exceeds the limit", 1, 48, 1.5},
+	},
+	"TestPausedThirdCostsOneShortRound/400ms": {
+		{"the return fails a round", 2, 40, 1},
+		{"the gap exceeds the limit", 2, 40, 1.5},
+	},
+	"TestPausedThirdCostsOneShortRound/600ms": {
+		{"the return fails a round", 4, 40, 1},
+		{"the gap exceeds the limit", 4, 40, 1.5},
+	},
+	"TestPausedThirdCostsOneShortRound/800ms": {
+		{"the return fails a round", 4, 40, 1},
+		{"the gap exceeds the limit", 4, 40, 1.5},
+	},
+	"TestPausedThirdCostsOneShortRound/90ms": {
+		{"the return fails a round", 1, 48, 1},
+		{"the gap exceeds the limit", 1, 48, 1.5},
+	},
+	"TestPausedThirdCostsOneShortRound/950ms": {
+		{"the return fails a round", 3, 40, 1},
+		{"the gap exceeds the limit", 3, 40, 1.5},
 	},
 	"TestProposerThatClientsSaturateIsNotSuspended": {
-		{"a correct proposer is suspended", 40, 40},
+		{"a correct proposer is suspended", 40, 40, unbounded},
 	},
 	"TestProposerThatImitatesPartitionsIsSuspended": {
-		{"the proposer keeps its turns", 35, 40},
+		{"the proposer keeps its turns", 35, 40, unbounded},
 	},
 	"TestProposerThatOmitsAMinorityOfSendersIsSuspended": {
-		{"no censoring proposer is suspended", 40, 40},
+		{"no censoring proposer is suspended", 40, 40, unbounded},
 	},
 	"TestQuorumCommitsThroughARelayThatHasNotReplayedItsAdmission": {
-		{"the gap exceeds the bound", 40, 40},
+		{"the gap exceeds the bound", 40, 40, unbounded},
 	},
 	"TestQuorumWithCollectorsCommitsThroughOneRelay": {
-		{"block_gap", 4, 4},
+		{"block_gap", 4, 4, unbounded},
 	},
 	"TestReceiptsStayFastInSparseTopologies/two_groups_and_a_bridge": {
-		{"p99 exceeds the limit", 1, 40},
+		{"p99 exceeds the limit", 1, 40, 1},
 	},
-	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe*": {
-		{"p99 exceeds the limit", 2, 40},
+	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_0s": {
+		{"p99 exceeds the limit", 1, 40, 1.5},
+	},
+	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_250ms": {
+		{"p99 exceeds the limit", 2, 40, 1.5},
+	},
+	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_500ms": {
+		{"p99 exceeds the limit", 2, 40, 1.5},
+	},
+	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_750ms": {
+		{"p99 exceeds the limit", 2, 40, 1.5},
 	},
 	"TestRestartedValidatorVotesInTimeForASecondFault": {
-		{"the gap exceeds the bound", 40, 40},
+		{"the gap exceeds the bound", 40, 40, unbounded},
 	},
 	"TestSegmentThatEveryRelayWithholdsFailsNoRound": {
-		{"a round fails", 1, 40},
+		{"a round fails", 1, 40, 13},
 	},
 	"TestSettlementContinuesWhenALinkBecomesVerySlow": {
-		{"no payment settles", 40, 40},
+		{"no payment settles", 40, 40, unbounded},
 	},
 	"TestSlowValidatorsThatBecomeNeededKeepTheGapBound": {
-		{"the gap exceeds the bound", 40, 40},
-		{"a block is late before the fault", 18, 40},
+		{"the gap exceeds the bound", 40, 40, unbounded},
+		{"a block is late before the fault", 18, 40, 3},
 	},
-	"TestTimeoutsAdaptToTheDiskOfANeededValidator/*": {
-		{"round 0 still fails", 1, 40},
+	"TestTimeoutsAdaptToTheDiskOfANeededValidator/1.5s": {
+		{"round 0 still fails", 1, 40, 4},
+	},
+	"TestTimeoutsAdaptToTheDiskOfANeededValidator/1s": {
+		{"round 0 still fails", 1, 40, 4},
+	},
+	"TestTimeoutsAdaptToTheDiskOfANeededValidator/2.3s": {
+		{"round 0 still fails", 1, 40, 4},
 	},
 	"TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock": {
-		{"empty blocks commit", 40, 40},
+		{"empty blocks commit", 40, 40, unbounded},
 	},
 	"TestValidatorRejoinsOverALinkThatSufficesForVoting": {
-		{"the validator stays behind", 40, 40},
-		{"the validator lags before its restart", 8, 40},
+		{"the validator stays behind", 40, 40, unbounded},
+		{"the validator lags before its restart", 8, 40, 6},
 	},
 	"TestVerySlowLinkKeepsTheGapBound": {
-		{"the throughput is too low", 4, 40},
+		{"the throughput is too low", 5, 40, 3000},
 	},
 }

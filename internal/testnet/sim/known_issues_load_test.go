@@ -40,7 +40,7 @@ func TestBlocksAdaptToTheSlowLinkOfANeededValidator(t *testing.T) {
 		earlierCount := s.result.Counters["branch/empty_leaderless_block"]
 		s.runTicksUntil(loadStartAt + 4*burstDuration)
 
-		require.Equal(t, earlierCount, s.result.Counters["branch/empty_leaderless_block"], "heights still fail after the burst")
+		requireAtMost(t, s.result.Counters["branch/empty_leaderless_block"], earlierCount, "heights still fail after the burst")
 	})
 }
 
@@ -58,7 +58,7 @@ func offerExcessLoad(t *seededTest) *offeredLoad {
 
 func TestExcessLoadOnAnExactQuorumKeepsTheGapBound(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
-		require.LessOrEqual(t, measureLongestGap(offerExcessLoad(t).simulation, time.Minute), maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, measureLongestGap(offerExcessLoad(t).simulation, time.Minute), maxBlockGap, "the gap exceeds the bound")
 	})
 }
 
@@ -68,7 +68,7 @@ func TestExcessLoadOnAnExactQuorumKeepsTheLatencyLimit(t *testing.T) {
 		load.simulation.runTicksUntil(time.Minute)
 		t.Logf("p99 is %s", load.computeP99(0))
 
-		require.Less(t, load.computeP99(0), 2*maxBlockGap, "p99 exceeds the limit")
+		requireLess(t, load.computeP99(0), 2*maxBlockGap, "p99 exceeds the limit")
 	})
 }
 
@@ -87,13 +87,13 @@ func TestSlowValidatorsThatBecomeNeededKeepTheGapBound(t *testing.T) {
 		}
 		load := offerLoad(s, ratePerSecond)
 		load.entryHosts = slices.Clone(s.hosts[slowCount:onlineCount])
-		require.Less(t, measureLongestGap(s, failureAt), 2*time.Second, "a block is late before the fault")
+		requireLess(t, measureLongestGap(s, failureAt), 2*time.Second, "a block is late before the fault")
 		for _, target := range s.hosts[onlineCount:] {
 			s.killHost(target, time.Hour)
 		}
 		longestGap := measureLongestGap(s, failureAt+3*maxBlockGap)
 
-		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
 	})
 }
 
@@ -126,7 +126,7 @@ func TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound(t *testing.T) {
 		s.delaySyncs(s.hosts[2], time.Second, time.Hour)
 		longestGap := measureLongestGap(s, s.now+4*maxBlockGap)
 
-		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
 	})
 }
 
@@ -148,7 +148,7 @@ func TestRestartedValidatorVotesInTimeForASecondFault(t *testing.T) {
 		s.killHost(s.hosts[3], time.Hour)
 		longestGap := measureLongestGap(s, s.now+3*maxBlockGap)
 
-		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
 	})
 }
 

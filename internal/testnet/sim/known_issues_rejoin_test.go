@@ -31,7 +31,7 @@ func TestValidatorRejoinsOverALinkThatSufficesForVoting(t *testing.T) {
 		}
 		offerLoad(s, 300).entryHosts = s.hosts[:2]
 		s.runTicksUntil(stopAt)
-		require.LessOrEqual(t, s.ledger.header.Height, slow.process.height+1, "the validator lags before its restart")
+		requireAtMost(t, int(s.ledger.header.Height), int(slow.process.height)+1, "the validator lags before its restart")
 		s.killHost(slow, downtime)
 		s.runTicksUntil(endAt)
 		t.requireNoViolation(s.result)

@@ -35,7 +35,7 @@ func TestQuorumCommitsThroughARelayThatHasNotReplayedItsAdmission(t *testing.T) 
 			t.requireNoViolation(s.result)
 		}
 		require.LessOrEqual(t, longestGaps[0], maxBlockGap)
-		require.LessOrEqual(t, longestGaps[1], maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, longestGaps[1], maxBlockGap, "the gap exceeds the bound")
 	})
 }
 
@@ -59,7 +59,7 @@ func TestFaultyRelaysDelayNoBlock(t *testing.T) {
 		longestGap := measureLongestGap(s, s.now+3*maxBlockGap)
 
 		t.requireNoViolation(s.result)
-		require.Less(t, longestGap, maxGap, "the relays delay a block")
+		requireLess(t, longestGap, maxGap, "the relays delay a block")
 	})
 }
 
@@ -75,6 +75,6 @@ func TestPathOfManyRelaysKeepsTheGapBound(t *testing.T) {
 			longestGap = max(longestGap, measureLongestGap(s, s.now+2*maxBlockGap))
 			t.requireNoViolation(s.result)
 		}
-		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
 	})
 }

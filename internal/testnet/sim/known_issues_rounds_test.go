@@ -36,6 +36,6 @@ func TestLateCertificateDoesNotSplitTheLeaderlessRound(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, slices.Max(longestGaps[0][:]), maxBlockGap)
-		require.LessOrEqual(t, slices.Max(longestGaps[1][:]), maxBlockGap, "the gap exceeds the bound")
+		requireAtMost(t, slices.Max(longestGaps[1][:]), maxBlockGap, "the gap exceeds the bound")
 	})
 }

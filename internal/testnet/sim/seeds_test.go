@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"runtime"
@@ -12,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -46,17 +46,12 @@ type knownFailure struct {
 	message string
 	// failingCount of seedCount consecutive seeds failed when the share was measured.
 	failingCount, seedCount int
+	// maxMiss is the largest tolerated distance between the value and the limit of requireLess or requireAtMost, in seconds for a duration.
+	maxMiss float64
 }
 
-// listKnownFailures also returns the failures under each key that ends in "*" and otherwise is a prefix of testName.
-func listKnownFailures(testName string) (known []knownFailure) {
-	for _, key := range slices.Sorted(maps.Keys(knownFailures)) {
-		if prefix, isPattern := strings.CutSuffix(key, "*"); key == testName || isPattern && strings.HasPrefix(testName, prefix) {
-			known = append(known, knownFailures[key]...)
-		}
-	}
-	return known
-}
+// unbounded is the maxMiss of a failure that has no size, or that is the usual result of its scenario.
+const unbounded = math.MaxFloat64
 
 type shareVerdict int
 
@@ -67,11 +62,16 @@ const (
 	shareFixed
 )
 
-// judgeShare compares failingCount of seedCount with the measurement. A failure of over a third of the seeds must still occur.
-// For a rarer one, Wald's sequential probability ratio test decides between the measured share and one halfway to 100%.
+// judgeShare compares failingCount of seedCount with the measurement. A failure of over a third of the seeds must still occur,
+// and must spare a seed if maxSeedCount seeds can show that. For a rarer one, Wald's
+// sequential probability ratio test decides between the measured share and one halfway to 100%.
 func (k knownFailure) judgeShare(failingCount, seedCount int) shareVerdict {
 	if 3*k.failingCount > k.seedCount {
 		switch {
+		case failingCount == seedCount && k.computeChanceOfNoPass(seedCount) <= 1/regressedRatio:
+			return shareRegressed
+		case failingCount == seedCount && k.computeChanceOfNoPass(maxSeedCount) <= 1/regressedRatio:
+			return shareUndecided
 		case failingCount > 0:
 			return shareUnchanged
 		case seedCount >= fixedSeedCount:
@@ -90,15 +90,49 @@ func (k knownFailure) judgeShare(failingCount, seedCount int) shareVerdict {
 	return shareUndecided
 }
 
+// computeChanceOfNoPass returns the probability that seedCount further seeds all fail.
+// Laplace's rule of succession accounts for the error of the measured share.
+func (k knownFailure) computeChanceOfNoPass(seedCount int) float64 {
+	chance := 1.0
+	for index := range seedCount {
+		chance *= float64(k.failingCount+index+1) / float64(k.seedCount+index+2)
+	}
+	return chance
+}
+
 // seededTest is the run of one scenario on one seed. It records a known failure instead of failing.
 type seededTest struct {
 	*testing.T
 	seed          uint64
 	replayCommand string
 	known         []knownFailure
-	// hasOccurred is indexed like known.
-	hasOccurred []bool
+	// misses maps the index in known of each failure that has occurred to its largest miss.
+	misses map[int]float64
+	// currentMiss is the distance between the value and the limit of the running requireLess or requireAtMost.
+	currentMiss float64
 	simulations []*simulation
+}
+
+// requireLess is require.Less, and subjects a known failure to its maxMiss.
+func requireLess[T int | time.Duration](t *seededTest, smaller, larger T, message string) {
+	t.Helper()
+	compareWithMiss(t, require.Less, smaller, larger, message)
+}
+
+// requireAtMost is require.LessOrEqual, and subjects a known failure to its maxMiss.
+func requireAtMost[T int | time.Duration](t *seededTest, smaller, larger T, message string) {
+	t.Helper()
+	compareWithMiss(t, require.LessOrEqual, smaller, larger, message)
+}
+
+func compareWithMiss[T int | time.Duration](t *seededTest, compare require.ComparisonAssertionFunc, smaller, larger T, message string) {
+	t.Helper()
+	t.currentMiss = float64(smaller - larger)
+	if duration, isDuration := any(smaller - larger).(time.Duration); isDuration {
+		t.currentMiss = duration.Seconds()
+	}
+	compare(t, smaller, larger, message)
+	t.currentMiss = 0
 }
 
 // Errorf implements require.TestingT.
@@ -106,11 +140,14 @@ func (t *seededTest) Errorf(format string, arguments ...any) {
 	t.Helper()
 	output := fmt.Sprintf(format, arguments...)
 	index := slices.IndexFunc(t.known, func(k knownFailure) bool { return strings.Contains(output, k.message) })
-	if index < 0 {
+	switch {
+	case index < 0:
 		t.T.Errorf("%s\nreplay: %s", output, t.replayCommand)
-		return
+	case t.currentMiss > t.known[index].maxMiss:
+		t.T.Errorf("%s\nthe miss of %g exceeds the known failure's maxMiss of %g\nreplay: %s", output, t.currentMiss, t.known[index].maxMiss, t.replayCommand)
+	default:
+		t.misses[index] = max(t.misses[index], t.currentMiss)
 	}
-	t.hasOccurred[index] = true
 }
 
 // FailNow implements require.TestingT. It returns after a known failure, which therefore hides no later assertion.
@@ -165,23 +202,25 @@ func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
 	}
 	t.Parallel()
 	if *isReplay {
-		runSeedRange(t, *firstSeedFlag, 1, nil, scenario)
+		runSeedRange(t, *firstSeedFlag, 1, nil, nil, scenario)
 		return
 	}
-	known := listKnownFailures(t.Name())
-	failingSeeds, verdicts := make([][]uint64, len(known)), make([]shareVerdict, len(known))
+	known := knownFailures[t.Name()]
+	missesBySeed, verdicts := make([]map[uint64]float64, len(known)), make([]shareVerdict, len(known))
+	for index := range known {
+		missesBySeed[index] = map[uint64]float64{}
+	}
 	var seedCount uint64
 	for count := *seedCountFlag; !t.Failed() && (seedCount == 0 || slices.Contains(verdicts, shareUndecided)); count = addedSeedCount {
-		added := runSeedRange(t, *firstSeedFlag+seedCount, count, known, scenario)
+		runSeedRange(t, *firstSeedFlag+seedCount, count, known, missesBySeed, scenario)
 		seedCount += count
 		for index, failure := range known {
-			failingSeeds[index] = append(failingSeeds[index], added[index]...)
-			verdicts[index] = failure.judgeShare(len(failingSeeds[index]), int(seedCount))
+			verdicts[index] = failure.judgeShare(len(missesBySeed[index]), int(seedCount))
 		}
 	}
 	for index, failure := range known {
-		summary := fmt.Sprintf("known failure %q of %s occurs on %d of %d seeds %v, and was measured on %d of %d",
-			failure.message, t.Name(), len(failingSeeds[index]), seedCount, failingSeeds[index], failure.failingCount, failure.seedCount)
+		summary := fmt.Sprintf("known failure %q of %s occurs on %d of %d seeds (misses by seed: %v), and was measured on %d of %d",
+			failure.message, t.Name(), len(missesBySeed[index]), seedCount, missesBySeed[index], failure.failingCount, failure.seedCount)
 		switch verdicts[index] {
 		case shareRegressed:
 			t.Errorf("%s: this is a regression; -replay -first-seed shows one", summary)
@@ -193,32 +232,29 @@ func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
 	}
 }
 
-// runSeedRange returns, for each of known, the seeds on which it occurred.
-func runSeedRange(t *testing.T, firstSeed, seedCount uint64, known []knownFailure, scenario func(*seededTest)) [][]uint64 {
+// runSeedRange adds each occurrence of known to missesBySeed, which is indexed like known.
+func runSeedRange(t *testing.T, firstSeed, seedCount uint64, known []knownFailure, missesBySeed []map[uint64]float64, scenario func(*seededTest)) {
 	t.Helper()
 	var mutex sync.Mutex
-	failingSeeds, name := make([][]uint64, len(known)), t.Name()
+	name := t.Name()
 	t.Run(fmt.Sprint("from_", firstSeed), func(t *testing.T) {
 		for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 			t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 				t.Parallel()
 				run := &seededTest{
-					T: t, seed: seed, known: known, hasOccurred: make([]bool, len(known)),
+					T: t, seed: seed, known: known, misses: map[int]float64{},
 					replayCommand: fmt.Sprintf("go test ./internal/testnet/sim -run '^%s$' -replay -first-seed %d -trace-scenario", name, seed),
 				}
 				defer run.finishRun()
 				scenario(run)
 				mutex.Lock()
 				defer mutex.Unlock()
-				for index, hasOccurred := range run.hasOccurred {
-					if hasOccurred {
-						failingSeeds[index] = append(failingSeeds[index], seed)
-					}
+				for index, miss := range run.misses {
+					missesBySeed[index][seed] = miss
 				}
 			})
 		}
 	})
-	return failingSeeds
 }
 
 func TestShareVerdictsSeparateChanceFromChange(t *testing.T) {
@@ -231,6 +267,7 @@ func TestShareVerdictsSeparateChanceFromChange(t *testing.T) {
 		{1, 2, shareUnchanged, 100}, {1, 8, shareUnchanged, 99.5}, {10, 25, shareUnchanged, 100}, {14, 33, shareUnchanged, 100},
 		{24, 45, shareUnchanged, 99.9}, {40, 100, shareUnchanged, 100}, {40, 0, shareFixed, 100},
 		{1, 55, shareRegressed, 93}, {1, 80, shareRegressed, 99.5}, {10, 80, shareRegressed, 99}, {13, 100, shareRegressed, 100},
+		{14, 100, shareRegressed, 100}, {28, 100, shareRegressed, 100}, {28, 75, shareUnchanged, 100}, {37, 100, shareUnchanged, 100},
 	} {
 		failure, r, matchCount := knownFailure{failingCount: test.measuredCount, seedCount: 40}, newRandom(0), 0
 		for range runCount {

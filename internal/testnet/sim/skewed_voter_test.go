@@ -31,7 +31,7 @@ func TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer(t *testing.T) {
 		load.runUntilSettled(t)
 
 		t.Logf("p99 %s", load.computeP99(0))
-		require.Zero(t, s.result.Counters["log/entered a later round"], "a round fails")
+		requireAtMost(t, s.result.Counters["log/entered a later round"], 0, "a round fails")
 	})
 }
 

@@ -44,7 +44,7 @@ func TestTimeoutsAdaptToTheDiskOfANeededValidator(t *testing.T) {
 			runScenario(t, s)
 			require.IsIncreasing(t, executedCounts)
 			require.GreaterOrEqual(t, heights[1]-heights[0], int(measuredDuration/(4*syncDelay)))
-			require.Zero(t, laterRoundCount, "round 0 still fails")
+			requireAtMost(t, laterRoundCount, 0, "round 0 still fails")
 		})
 	}
 }

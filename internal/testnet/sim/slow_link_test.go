@@ -56,7 +56,7 @@ func TestNetworkCommitsWhatASlowLinkCarries(t *testing.T) {
 		for range 3 {
 			earlierCount := len(load.settled)
 			require.LessOrEqual(t, measureLongestGap(s, s.now+period), maxBlockGap)
-			require.Greater(t, len(load.settled)-earlierCount, minRatePerSecond*int(period.Seconds()), "the throughput is too low")
+			requireLess(t, minRatePerSecond*int(period.Seconds()), len(load.settled)-earlierCount, "the throughput is too low")
 		}
 
 		t.requireNoViolation(s.result)
@@ -72,6 +72,6 @@ func TestVerySlowLinkKeepsTheGapBound(t *testing.T) {
 		earlierCount := len(load.settled)
 
 		require.LessOrEqual(t, measureLongestGap(load.simulation, 80*time.Second), maxBlockGap)
-		require.Greater(t, len(load.settled)-earlierCount, 4000, "the throughput is too low")
+		requireLess(t, 4000, len(load.settled)-earlierCount, "the throughput is too low")
 	})
 }

@@ -67,7 +67,7 @@ func TestExactQuorumCommitsAcrossMissingLink(t *testing.T) {
 			s := newRoutingScenario(t, 4)
 			s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now) })
 			s.scheduleCut(cutAt, isFirstLink, isOneWay)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
+			requireLess(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
 	}
 }
@@ -88,7 +88,7 @@ func TestReceiptsStayFastInSparseTopologies(t *testing.T) {
 		runCaseOnSeeds(t, test.name, func(t *seededTest) {
 			s := newRoutingScenario(t, test.validatorCount)
 			s.scheduleCut(cutAt, test.isMissing, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), test.maxP99, "p99 exceeds the limit")
+			requireLess(t, getP99(measureReceiptDelays(t, s)), test.maxP99, "p99 exceeds the limit")
 		})
 	}
 }
@@ -108,7 +108,7 @@ func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
 		runCaseOnSeeds(t, fmt.Sprintf("asia_from_europe_at_%s", offset), func(t *seededTest) {
 			s := newRegions(t)
 			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return (first/2 == 2 || first/2 == 3) && second/2 == asia }, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
+			requireLess(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
 		runCaseOnSeeds(t, fmt.Sprintf("exact_quorum_at_%s", offset), func(t *seededTest) {
 			s := newRegions(t)
@@ -116,7 +116,7 @@ func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
 				s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[index], s.plan.faultsEndAt-s.now) })
 			}
 			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return first+second == 11 }, false)
-			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
+			requireLess(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 		})
 	}
 }
