@@ -142,6 +142,11 @@ func TestCommandsPayWithRecords(t *testing.T) {
 		run(exitCodePaidEarlier, "nerova cancel --key treasury.key --transaction copy.json")
 		run(exitCodeTransactionFailed, "nerova transaction submit stopped.json")
 	})
+	p.runWithRecipient("earlier clients", "0", func(p *payer, run runFunc) {
+		for _, binary := range listEarlierClients() {
+			require.Contains(p.t, run(exitCodeTransactionFailed, binary+" transfer --key treasury.key --asset EUR --amount 1 --payment-id earlier --to $TO"), "result_19")
+		}
+	})
 }
 
 // The commands have no home directory, and their node no statement index, so only the ledger knows of the first payment.
