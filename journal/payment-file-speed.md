@@ -36,8 +36,10 @@ The run now needs about 185 s of CPU time: 53 s in the command, of which signing
 | Send without reading the IDs, because the receipts report conflicts | If IDs have shifted, as row numbers do, the open IDs belong to paid rows. They would be paid before the first conflict's receipt arrives. |
 | Drop the check for rows of release 4 under version 6 | It was dropped at first. A model that tested payments then had a file of release 4 paid again after IDs were added: no migration can list IDs that did not exist. Only a network that began at version 6 skips it now. |
 | Drop the search of the recipient's statement for a co-signer without `--from` | The ledger marks only keys that have signed for another account, so a co-signer who never has would pay twice where release 5.1 refused. With `--from` there is no such read. |
-| Cancel a transaction file without a read | A cancel has no contents, so it succeeded although release 4 had paid exactly that file. The same model found this. |
+| Cancel a transaction file without a read | A cancel has no contents, so it succeeded although release 4 had paid exactly that file. The same model found this, and then that a lookup before the cancel let a limited token stop nothing. The lookup now follows the cancel. |
 
 ## What the test of all orders excludes
 
 `TestEveryOrderOfCommandsPaysAnIDOnce` pays each ID with two of the releases 4, 5.0, 5.1 and 6, before activation, before the migration and after it, also with a killed first client and with a corrected reference. It omits the orders in which the second client pays with a keyed format on an unmigrated account and cannot know of the first payment: release 4 after release 5.0 or after a killed client, and a correction in which release 4 takes part. Those remain known issues until the account migrates.
+
+The reproducer of double payments runs release 4 on a new network, where version 6 now fails its first payment with `result_19`. `TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation` and `TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled` run its cases on an upgraded one.

@@ -34,12 +34,28 @@ func newCancelCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	keyFiles := addSigningFlags(command)
-	contents, build := addCancelFlags(command)
-	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		if command.Flags().Changed(transactionFlag) {
-			return cancelDraft(command, ledger, *keyFiles, build)
+	contents := addCancelFlags(command)
+	setClientAction(command, func(ledger *client.Client, _ []string) (err error) {
+		// The check follows the cancel, so that a failed lookup does not keep the payment from being stopped.
+		checkEarlierPayments := func() error { return nil }
+		build := func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
+			operation, err := contents.buildCancel(command, ledger, sender)
+			if _, isRecorded := operation.(record.Cancel); isRecorded {
+				checkEarlierPayments = func() error { return contents.checkUnpaid(command, ledger, sender) }
+			}
+			return operation, err
 		}
-		return submitPayment(command, ledger, *keyFiles, contents, build)
+		if command.Flags().Changed(transactionFlag) {
+			err = cancelDraft(command, ledger, *keyFiles, build)
+		} else {
+			err = submitPayment(command, ledger, *keyFiles, contents, build)
+		}
+		if err != nil {
+			return err
+		} else if err := checkEarlierPayments(); err != nil {
+			return fmt.Errorf("the cancel is committed, but: %w", err)
+		}
+		return nil
 	})
 	return command
 }
@@ -50,11 +66,17 @@ func newCancelDraftCommand() *cobra.Command {
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
 		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --output cancel.json",
 	}
-	contents, build := addCancelFlags(command)
-	return setPaymentDraftAction(command, contents.listOperations, build)
+	contents := addCancelFlags(command)
+	return setPaymentDraftAction(command, contents.listOperations, func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
+		operation, err := contents.buildCancel(command, ledger, sender)
+		if _, isRecorded := operation.(record.Cancel); isRecorded && err == nil {
+			err = contents.checkUnpaid(command, ledger, sender)
+		}
+		return operation, err
+	})
 }
 
-func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) {
+func addCancelFlags(command *cobra.Command) *paymentFlags {
 	flags := command.Flags()
 	contents := addPaymentQueryFlags(command, "payment `ID` to close")
 	flags.String(transactionFlag, "", "transaction `file` whose payment ID or idempotency key to close")
@@ -65,20 +87,15 @@ func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) 
 	for _, name := range []string{"to", "amount", "reference", createdAtFlag} {
 		command.MarkFlagsMutuallyExclusive(name, transactionFlag, idempotencyKeyFlag)
 	}
-	return contents, contents.buildCancel
+	return contents
 }
 
 func (f *paymentFlags) buildCancel(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 	details, isRecorded, err := f.parseCancelTarget(command, ledger, sender)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case !isRecorded:
+	} else if !isRecorded {
 		return f.buildKeyedCancel(command, ledger, sender, details)
-	case f.hasContents(command):
-		if err := f.checkUnpaid(command, ledger, sender); err != nil {
-			return nil, err
-		}
 	}
 	cancel := record.Cancel{Details: record.Details{ID: details.ID, Key: details.Key, CreatedMs: details.CreatedMs, IsAccountExplicit: command.Flags().Changed(fromFlag)}}
 	if command.Flags().Changed("asset") {
@@ -89,8 +106,13 @@ func (f *paymentFlags) buildCancel(command *cobra.Command, ledger *client.Client
 	return cancel, err
 }
 
-// checkUnpaid finds a payment of release 4 that the migration did not list. A cancel has no contents, so the ledger cannot.
+// checkUnpaid finds a payment of an earlier release under a key that follows from the contents, which a cancel of version 6 lacks.
 func (f *paymentFlags) checkUnpaid(command *cobra.Command, ledger *client.Client, sender protocol.Address) error {
+	if command.Flags().Changed(transactionFlag) {
+		return checkDraftUnpaid(command, ledger)
+	} else if !f.hasContents(command) {
+		return nil
+	}
 	operations, err := f.listOperations(command, ledger, sender)
 	for _, operation := range operations {
 		key := payment.DeriveRelease4Key(f.details.paymentID, operation, f.details.reference)
@@ -101,16 +123,25 @@ func (f *paymentFlags) checkUnpaid(command *cobra.Command, ledger *client.Client
 	return err
 }
 
-// checkDraftUnpaid is checkUnpaid for a transaction file, whose ID an earlier release may also have paid under another of its payers.
-func checkDraftUnpaid(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
-	if len(draft.Payment.Legs) == 0 {
+// checkDraftUnpaid is checkUnpaid for --transaction, whose ID or key an earlier release may also have paid under another of its payers.
+func checkDraftUnpaid(command *cobra.Command, ledger *client.Client) error {
+	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
+	if err != nil {
+		return err
+	}
+	for _, cancel := range draft.Release4Cancels {
+		if err := checkKeyUnconsumed(command, ledger, cancel.Payment.Account, cancel.Payment.Key); err != nil {
+			return err
+		}
+	}
+	if !draft.Payment.HasRecordFormat || len(draft.Payment.Legs) == 0 {
 		return nil
 	}
 	resolution, err := ledger.ResolveTransaction(command.Context(), draft.Body)
 	if err != nil {
-		return &exitError{code: exitNoAnswer, cause: fmt.Errorf("nothing was submitted: check whether the ID is paid: %w", err)}
+		return &exitError{code: exitNoAnswer, cause: fmt.Errorf("cannot check whether an earlier release has paid it: %w", err)}
 	} else if slices.Contains([]client.PaymentStatus{client.PaymentPaid, client.PaymentConflict, client.PaymentConsumed}, resolution.Status) {
-		return fmt.Errorf("nothing was submitted: %w", convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key))
+		return convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key)
 	}
 	return nil
 }
@@ -118,9 +149,9 @@ func checkDraftUnpaid(command *cobra.Command, ledger *client.Client, draft *offl
 func checkKeyUnconsumed(command *cobra.Command, ledger *client.Client, account protocol.Address, key protocol.IdempotencyKey) error {
 	status, err := ledger.GetKeyStatus(command.Context(), account, key)
 	if err != nil {
-		return &exitError{code: exitNoAnswer, cause: fmt.Errorf("nothing was submitted: %w", describeUnreadableKey(account, key, err))}
+		return &exitError{code: exitNoAnswer, cause: describeUnreadableKey(account, key, err)}
 	} else if status.Status == keyed.StatusConsumed {
-		return fmt.Errorf("nothing was submitted, because release 4 has paid this ID: %w", convertResultCode(protocol.ResultKeyConsumed, key))
+		return fmt.Errorf("release 4 has paid this ID: %w", convertResultCode(protocol.ResultKeyConsumed, key))
 	}
 	return nil
 }
@@ -164,10 +195,11 @@ func loadCancelTarget(command *cobra.Command, ledger *client.Client, sender prot
 	case draft.Payment.Account != sender:
 		return details, false, newUsageError("only account %s can cancel --transaction, but the signer is account %s", draft.Payment.Account, sender)
 	case draft.Payment.ID != "":
-		return record.Details{ID: draft.Payment.ID, CreatedMs: draft.Payment.CreatedMs}, true, checkDraftUnpaid(command, ledger, draft)
+		return record.Details{ID: draft.Payment.ID, CreatedMs: draft.Payment.CreatedMs}, true, nil
 	case draft.Payment.HasRecordFormat:
 		return record.Details{Key: draft.Payment.Key}, true, nil
 	}
-	isRecorded, err = checkKeyedCancelTarget(command, ledger, draft)
-	return record.Details{Key: draft.Payment.Key}, isRecorded, err
+	// Until the migration, release 4 can pay the ID of a keyed file, and only the keyed cancel also closes its keys.
+	mode, err := ledger.GetPaymentMode(command.Context(), sender)
+	return record.Details{Key: draft.Payment.Key}, mode == client.PaymentModeRecords, err
 }

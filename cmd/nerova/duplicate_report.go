@@ -95,7 +95,7 @@ func reportDuplicate(
 	case resolution.Status == client.PaymentConflict:
 		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because one with other contents has used its ID")}
 	case !report.WasPaidEarlier:
-		return &exitError{code: exitKeyConsumed, cause: fmt.Errorf("%w: run this command again with an archive in --node", client.ErrPaymentConsumed)}
+		return &exitError{code: exitKeyConsumed, cause: fmt.Errorf("%w: unless the account's migration listed the ID, run this command again with an archive in --node", client.ErrPaymentConsumed)}
 	case command.Flags().Changed(paymentIDFlag):
 		return nil
 	default:

@@ -202,17 +202,3 @@ func checkCanceledKey(command *cobra.Command, ledger *client.Client) error {
 	}
 	return nil
 }
-
-// checkKeyedCancelTarget reports whether the account of a keyed draft has migrated. Release 4 can then no longer pay the draft's ID, but may have.
-func checkKeyedCancelTarget(command *cobra.Command, ledger *client.Client, draft *offline.Draft) (hasMigrated bool, _ error) {
-	mode, err := ledger.GetPaymentMode(command.Context(), draft.Payment.Account)
-	if err != nil || mode != client.PaymentModeRecords {
-		return false, err
-	}
-	for _, cancel := range draft.Release4Cancels {
-		if err := checkKeyUnconsumed(command, ledger, cancel.Payment.Account, cancel.Payment.Key); err != nil {
-			return true, err
-		}
-	}
-	return true, nil
-}

@@ -56,6 +56,8 @@ const (
 	// receiptReplaceable is a file with only failures of the same contents, or the empty file of an interrupted write.
 	receiptReplaceable
 	receiptSucceeded
+	// receiptSucceededAtOtherTime is a success with another creation time, whose record the ledger may have dropped.
+	receiptSucceededAtOtherTime
 )
 
 func inspectReceiptFile(command *cobra.Command, ledger *client.Client, contents payment.Payment) receiptFileState {
@@ -82,9 +84,13 @@ func inspectReceiptFile(command *cobra.Command, ledger *client.Client, contents 
 		if err != nil {
 			return receiptUnrelated
 		}
-		if saved := decodeContents(committed.Body); saved.Account != contents.Account || saved.Key != contents.Key || !saved.HasSameContents(contents) {
+		switch saved := decodeContents(committed.Body); {
+		case saved.Account != contents.Account || saved.Key != contents.Key || !saved.HasSameContents(contents):
 			state = receiptUnrelated
-		} else if committed.Receipt.Result.Code == protocol.ResultSucceeded {
+		case committed.Receipt.Result.Code != protocol.ResultSucceeded:
+		case saved.CreatedMs != 0 && saved.CreatedMs != contents.CreatedMs:
+			return receiptSucceededAtOtherTime
+		default:
 			return receiptSucceeded
 		}
 	}
@@ -93,10 +99,14 @@ func inspectReceiptFile(command *cobra.Command, ledger *client.Client, contents 
 
 // checkReceiptFlagFor is checkReceiptFlag, and lets a command with an idempotency key be repeated.
 func checkReceiptFlagFor(command *cobra.Command, ledger *client.Client, contents payment.Payment) error {
-	if inspectReceiptFile(command, ledger, contents) != receiptUnrelated {
+	switch inspectReceiptFile(command, ledger, contents) {
+	case receiptUnrelated:
+		return checkReceiptFlag(command)
+	case receiptSucceededAtOtherTime:
+		return &exitError{code: exitKeyConsumed, cause: errors.New("nothing was submitted, because --receipt proves that this payment succeeded with another creation time")}
+	default:
 		return nil
 	}
-	return checkReceiptFlag(command)
 }
 
 // checkNewFile requires that path can be created without replacing a file.

@@ -56,7 +56,7 @@ func (r paymentFileReport) addClosedRows(err, conflicts error) error {
 	}
 	if r.ConsumedCount > 0 {
 		consumed = errors.Join(consumed, fmt.Errorf("%d rows are consumed: their IDs are paid, and no listed node shows with which contents; "+
-			"add an archive to --node", r.ConsumedCount))
+			"unless the account's migration listed them, add an archive to --node", r.ConsumedCount))
 	}
 	if err == nil && consumed != nil && r.PaidCount+r.PaidByApprovalCount+r.PaidEarlierCount+r.ConsumedCount == r.RowCount {
 		return &exitError{code: exitKeyConsumed, cause: consumed}

@@ -14,6 +14,18 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// startNodeWithout returns the URL of a proxy of validator 0 that lacks procedure.
+func (p *payer) startNodeWithout(procedure string) string {
+	nodeURL, err := url.Parse(p.network.ListEndpoints()[0])
+	require.NoError(p.t, err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(nodeURL))
+	routes.Handle(procedure, http.NotFoundHandler())
+	proxy := httptest.NewServer(routes)
+	p.t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
 func TestSubscriptionsAndFailedLookupsHideNoConflict(t *testing.T) {
 	t.Parallel()
 	const exitCodeKeyConsumed, exitCodeConflict, maxBlockStreams = 6, 7, 16
@@ -36,12 +48,6 @@ func TestSubscriptionsAndFailedLookupsHideNoConflict(t *testing.T) {
 		writeLines(t, "payment_id,to,asset,amount", fmt.Sprintf("INV-1,%s,EUR,10.00", recipient), fmt.Sprintf("INV-2,%s,EUR,7.00", recipient)))
 	require.Equal(t, "1700", p.getUnits(recipient, 0))
 
-	nodeURL, err := url.Parse(p.network.ListEndpoints()[0])
-	require.NoError(t, err)
-	routes := http.NewServeMux()
-	routes.Handle("/", httputil.NewSingleHostReverseProxy(nodeURL))
-	routes.Handle(nerovav1connect.LedgerServiceStreamBlocksProcedure, http.NotFoundHandler())
-	proxy := httptest.NewServer(routes)
-	defer proxy.Close()
-	require.Contains(t, p.requireExitCode(exitCodeNoAnswer, pay+" --amount 900 --node "+proxy.URL), "unknown whether that one had the same contents")
+	proxyURL := p.startNodeWithout(nerovav1connect.LedgerServiceStreamBlocksProcedure)
+	require.Contains(t, p.requireExitCode(exitCodeNoAnswer, pay+" --amount 900 --node "+proxyURL), "unknown whether that one had the same contents")
 }

@@ -106,7 +106,8 @@ func TestCommandsPayWithRecords(t *testing.T) {
 	p.runWithRecipient("creation time", "300", func(p *payer, run runFunc) {
 		formatTime := func(offset time.Duration) string { return time.Now().Add(offset).UTC().Format(time.RFC3339) }
 		recent, old, future := formatTime(-time.Hour), formatTime(-30*24*time.Hour), formatTime(time.Hour)
-		run(0, pay+" --amount 1 --payment-id dated --created-at "+recent)
+		run(0, pay+" --amount 1 --payment-id dated --receipt single.receipts --created-at "+recent)
+		require.Contains(p.t, run(exitCodePaidEarlier, pay+" --amount 1 --payment-id dated --receipt single.receipts"), "nothing was submitted")
 		for _, flag := range []string{"", " --created-at " + old} {
 			require.Regexp(p.t, "(?s)paid by an earlier transaction.*Created:", run(0, pay+" --amount 1 --payment-id dated"+flag))
 		}

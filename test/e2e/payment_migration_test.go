@@ -16,6 +16,7 @@ import (
 
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/record"
 )
@@ -239,15 +240,30 @@ func TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled(t *testing.T
 	row := recipient.String() + ",EUR,1.00"
 	p.requireExitCode(0, fmt.Sprintf("%s%sold.json; for key in treasury other; do %[1]s transaction sign --key $key.key old.json; done; %[1]s transaction submit old.json; "+
 		"%[1]s transfer --key treasury.key --file %[3]s", release4, createSettlement, writeLines(t, "to,asset,amount", row)))
+	createNumbered := func(binary, path string, firstIndex int) string {
+		return fmt.Sprintf("%s transaction create settlement --idempotency-key 0123456789abcdef0123456789abcdef:1 --signer %s --signer %s --file %s --output %s",
+			binary, payers[0], payers[1], writeLines(t, "from,to,asset,amount", formatLeg(firstIndex), formatLeg(1-firstIndex)), path)
+	}
+	p.requireExitCode(0, createNumbered(getReleasePath(5), "keyed.json", 0)+
+		"; for key in treasury other; do nerova transaction sign --key $key.key keyed.json; done; nerova transaction submit keyed.json")
 	p.activateRecords()
+	p.requireExitCode(0, createNumbered("nerova", "reordered.json", 1))
+	p.requireExitCode(exitCodeConsumed, "nerova cancel --transaction reordered.json --key "+keyNames[1]+".key")
 	p.requireExitCode(0, "for key in treasury other; do nerova account migrate --key $key.key; done; nerova"+createSettlement+"new.json")
 	p.requireExitCode(exitCodeConsumed, "nerova cancel --transaction new.json --key "+keyNames[1]+".key")
 	p.requireExitCode(exitCodeConsumed, "nerova transaction create cancel --transaction new.json --output cancel.json --signer "+payers[1].String())
 	withIDs := "nerova transfer --key treasury.key --file " + writeLines(t, "payment_id,to,asset,amount", "inv-4,"+row)
 	require.Contains(t, p.requireExitCode(1, withIDs), "--repeat-release-4-rows")
-	require.Equal(t, "300", p.getUnits(recipient, 0))
+	require.Equal(t, "500", p.getUnits(recipient, 0))
 	p.requireExitCode(0, withIDs+" --repeat-release-4-rows")
-	require.Equal(t, "400", p.getUnits(recipient, 0))
+	require.Equal(t, "600", p.getUnits(recipient, 0))
+
+	// The keys are unreadable, as those of the other payer are with a limited token. The ID is closed all the same.
+	p.requireExitCode(0, "nerova"+strings.Replace(createSettlement, "--payment-id trade", "--payment-id stopped", 1)+
+		"stopped.json; for key in treasury other; do nerova transaction sign --key $key.key stopped.json; done")
+	p.requireExitCode(exitCodeNoAnswer, "nerova cancel --transaction stopped.json --key "+keyNames[1]+".key --node "+
+		p.startNodeWithout(nerovav1connect.LedgerServiceGetKeyStatusesProcedure))
+	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, "nerova transaction submit stopped.json"), "key_canceled")
 }
 
 func TestFileThatWasBegunBeforeActivationFinishesOnce(t *testing.T) {
