@@ -37,7 +37,7 @@ func (v Validator) Validate() error {
 	if !namePattern.MatchString(v.Operator) {
 		return fmt.Errorf("operator %q does not match %s", v.Operator, namePattern)
 	}
-	return v.PublicKey.Validate()
+	return validatorKeys.validateKey(v.PublicKey)
 }
 
 // EncodeTo implements codec.Encoder.
