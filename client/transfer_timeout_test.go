@@ -24,18 +24,21 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-// throttledListener accepts connections in memory that send at most 320 KiB a second.
-type throttledListener chan net.Conn
+// throttledListener accepts connections in memory that send at most bytesPerSecond.
+type throttledListener struct {
+	connections    chan net.Conn
+	bytesPerSecond int
+}
 
 func (l throttledListener) Accept() (net.Conn, error) {
-	if connection, isOpen := <-l; isOpen {
-		return throttledConnection{connection}, nil
+	if connection, isOpen := <-l.connections; isOpen {
+		return throttledConnection{connection, l.bytesPerSecond}, nil
 	}
 	return nil, net.ErrClosed
 }
 
 func (l throttledListener) Close() error {
-	close(l)
+	close(l.connections)
 	return nil
 }
 
@@ -43,15 +46,18 @@ func (throttledListener) Addr() net.Addr { return new(net.TCPAddr) }
 
 func (l throttledListener) dialConnection(context.Context, string, string) (net.Conn, error) {
 	dialed, accepted := net.Pipe()
-	l <- accepted
+	l.connections <- accepted
 	return &meteredConnection{Conn: dialed}, nil
 }
 
-type throttledConnection struct{ net.Conn }
+type throttledConnection struct {
+	net.Conn
+	bytesPerSecond int
+}
 
 func (c throttledConnection) Write(data []byte) (int, error) {
 	for segment := range slices.Chunk(data, 16<<10) {
-		time.Sleep(time.Duration(len(segment)) * time.Second / (320 << 10))
+		time.Sleep(time.Duration(len(segment)) * time.Second / time.Duration(c.bytesPerSecond))
 		if _, err := c.Conn.Write(segment); err != nil {
 			return 0, err
 		}
@@ -61,6 +67,18 @@ func (c throttledConnection) Write(data []byte) (int, error) {
 
 func TestLargeResponseOutlastsTheCallTimeout(t *testing.T) {
 	t.Parallel()
+	checkSlowResponse(t, 320<<10, 500*time.Millisecond)
+}
+
+func TestPingsDoNotEndASlowResponse(t *testing.T) {
+	t.Parallel()
+	checkSlowResponse(t, 135_000/8, DefaultHedgeDelay)
+	// This HedgeDelay permits a call of 160 s.
+	checkSlowResponse(t, 32_000/8, 10*time.Second)
+}
+
+// checkSlowResponse requires that a response of 480 KiB arrives, later than the call timeout.
+func checkSlowResponse(t *testing.T, bytesPerSecond int, hedgeDelay time.Duration) {
 	incompressible := make([]byte, 480<<10)
 	_, _ = rand.Read(incompressible) // It never fails.
 	synctest.Test(t, func(t *testing.T) {
@@ -70,10 +88,10 @@ func TestLargeResponseOutlastsTheCallTimeout(t *testing.T) {
 			func(context.Context, *nerovav1.GetTransitionsRequest) (*nerovav1.GetTransitionsResponse, error) {
 				return &nerovav1.GetTransitionsResponse{Checkpoints: [][]byte{incompressible}}, nil
 			})
-		listener := make(throttledListener)
+		listener := throttledListener{make(chan net.Conn), bytesPerSecond}
 		go func() { _ = server.Serve(listener) }() // It returns http.ErrServerClosed.
 		defer server.Close()
-		ledger, err := New(Config{Endpoints: []string{"127.0.0.1:1"}, Genesis: protocol.Hash{1}, HedgeDelay: 500 * time.Millisecond})
+		ledger, err := New(Config{Endpoints: []string{"127.0.0.1:1"}, Genesis: protocol.Hash{1}, HedgeDelay: hedgeDelay})
 		require.NoError(t, err)
 		defer ledger.Close()
 		ledger.transports.cleartext.DialContext, ledger.transports.standard.DialContext = listener.dialConnection, listener.dialConnection

@@ -29,8 +29,9 @@ const (
 // maxIdleConnections per node covers the concurrent calls of a pollingCall over HTTP/1.1.
 const maxIdleConnections = 128
 
-// maxHTTP2FrameSize lets a node send a response of receipts in one frame instead of 20.
-const maxHTTP2FrameSize = 512 << 10
+// maxHTTP2FrameSize arrives within pingInterval at the 32 kbit/s of minBytesPerTimeout. net/http counts
+// only a whole frame as activity, and the reply to a ping would wait behind the rest of the response.
+const maxHTTP2FrameSize = 48 << 10
 
 // transports holds the connections of a client.
 type transports struct {
