@@ -4,12 +4,15 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/platform/netaddress"
 )
@@ -26,9 +29,13 @@ func computeMaxConnections() int {
 
 // connectionLimiter bounds the connections of a server. It evicts the oldest idle
 // one instead of refusing the newest: a client authenticates within a few round
-// trips, so idle connections from its own address do not lock it out.
+// trips, so idle connections from its own address do not lock it out. One address, such as
+// a load balancer's, may use the whole limit, because eviction selects the address with the most.
 type connectionLimiter struct {
 	limits Limits
+	logger *slog.Logger
+	// evictionLog and refusalLog keep a flood from filling the log.
+	evictionLog, refusalLog rate.Sometimes
 	// authenticated is the budget of the clients.
 	authenticated budget
 
@@ -61,9 +68,10 @@ type limitedConnection struct {
 	idleSince   time.Time
 }
 
-func newConnectionLimiter(limits Limits) *connectionLimiter {
+func newConnectionLimiter(limits Limits, logger *slog.Logger) *connectionLimiter {
 	return &connectionLimiter{
-		limits: limits, unauthenticated: map[netip.Prefix]*list.List{},
+		limits: limits, logger: logger, unauthenticated: map[netip.Prefix]*list.List{},
+		evictionLog: rate.Sometimes{Interval: time.Minute}, refusalLog: rate.Sometimes{Interval: time.Minute},
 		// The last eighth lets new connections authenticate.
 		authenticated: budget{getCapacity: func() int { return limits.GetMaxConnections() * 7 / 8 }},
 	}
@@ -82,6 +90,10 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	}
 	c := &limitedConnection{Conn: accepted, limiter: l.limiter, source: netaddress.ComputeSource(accepted.RemoteAddr().String())}
 	if evicted := l.limiter.addConnection(c); evicted != nil {
+		evictedConnectionCounter.Inc()
+		l.limiter.evictionLog.Do(func() {
+			l.limiter.logger.Warn("API closed a connection because too many have not authenticated", "source", evicted.source)
+		})
 		_ = evicted.Close() // It may have closed meanwhile.
 	}
 	return c, nil
@@ -95,16 +107,18 @@ func (l *connectionLimiter) addConnection(c *limitedConnection) *limitedConnecti
 		l.unauthenticated[c.source] = list.New()
 	}
 	largest := l.unauthenticated[c.source]
-	c.element, c.timer = largest.PushBack(c), time.AfterFunc(l.limits.ReadTimeout, func() { _ = c.Close() })
+	c.element, c.timer = largest.PushBack(c), time.AfterFunc(l.limits.ReadTimeout, func() {
+		expiredConnectionCounter.Inc()
+		_ = c.Close() // It may have closed meanwhile.
+	})
 	maxCount := min(l.limits.MaxUnauthenticated, l.limits.GetMaxConnections()-l.authenticated.getUsed())
-	if l.unauthenticatedCount++; l.unauthenticatedCount > maxCount {
-		for source, connections := range l.unauthenticated {
-			if source != c.source && connections.Len() >= largest.Len() {
-				largest = connections
-			}
-		}
-	} else if largest.Len() <= l.limits.MaxUnauthenticatedPerAddress {
+	if l.unauthenticatedCount++; l.unauthenticatedCount <= maxCount {
 		return nil
+	}
+	for source, connections := range l.unauthenticated {
+		if source != c.source && connections.Len() >= largest.Len() {
+			largest = connections
+		}
 	}
 	return largest.Front().Value.(*limitedConnection)
 }
@@ -186,10 +200,15 @@ func (l *connectionLimiter) claimConnection(ctx context.Context, owner *connecti
 		// A connection that has only just become idle may carry a reply, or the next request.
 		oldest := owner.idle.Front()
 		if oldest == nil || time.Since(oldest.Value.(*limitedConnection).idleSince) < overloadRetryDelay {
+			refusedConnectionCounter.Inc()
+			l.refusalLog.Do(func() {
+				l.logger.Warn("API refused a call because its client has too many connections", "source", c.source, "connection_count", owner.getUsed())
+			})
 			return newRefusalError(newOverloadRefusal(owner.getUsed(), "connections"))
 		}
 		evicted := oldest.Value.(*limitedConnection)
 		evicted.removeOwner()
+		replacedConnectionCounter.Inc()
 		_ = evicted.Conn.Close() // Its client may have closed it meanwhile.
 	}
 	c.removeUnauthenticated()

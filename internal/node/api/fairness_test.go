@@ -31,7 +31,7 @@ func (f *fixture) openConnection() net.Conn {
 func TestIdleUnauthenticatedConnectionsAreEvictedOldestFirst(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
-		settings.TokensFile, limits.MaxUnauthenticatedPerAddress, limits.ReadTimeout = createCredentials(t).TokensFile, 2, time.Hour
+		settings.TokensFile, limits.MaxUnauthenticated, limits.ReadTimeout = createCredentials(t).TokensFile, 2, time.Hour
 	})
 	established := f.openStream(f.newService("first"))
 	evicted := []net.Conn{f.openConnection(), f.openConnection()}

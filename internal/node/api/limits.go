@@ -68,9 +68,9 @@ type Limits struct {
 	GetSpareCoreCount func() float64
 	// GetMaxConnections returns the number of connections of all callers together.
 	GetMaxConnections func() int
-	// MaxUnauthenticated and MaxUnauthenticatedPerAddress bound the connections
-	// that have not sent an authenticated request. ReadTimeout bounds their lifetime.
-	MaxUnauthenticated, MaxUnauthenticatedPerAddress int
+	// MaxUnauthenticated bounds the connections that have not sent an authenticated
+	// request. ReadTimeout bounds their lifetime.
+	MaxUnauthenticated int
 	// ReadTimeout bounds the time to receive a request other than Settle.
 	ReadTimeout time.Duration
 	// WriteTimeout ends a call whose client does not read a response.
@@ -91,7 +91,7 @@ func NewDefaultLimits() Limits {
 		UnfundedGrowth:    GrowthRate{EntriesPerSecond: 100, BurstCount: 2_000},
 		MaxParallelism:    max(1, parallel.WorkerCount()/2),
 		GetSpareCoreCount: func() float64 { return meter.getHeadroom() * targetUtilization * float64(parallel.WorkerCount()) },
-		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
+		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		HeartbeatInterval: 150 * time.Millisecond,
 	}

@@ -13,6 +13,16 @@ var refusalCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "nerova_refusals_total", Help: "Submitted or awaited transactions that were refused.",
 }, []string{"code"})
 
+var (
+	droppedConnectionCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "nerova_api_dropped_connections_total", Help: "API connections that a limit closed or refused.",
+	}, []string{"reason"})
+	evictedConnectionCounter  = droppedConnectionCounter.WithLabelValues("unauthenticated_limit")
+	expiredConnectionCounter  = droppedConnectionCounter.WithLabelValues("authentication_timeout")
+	refusedConnectionCounter  = droppedConnectionCounter.WithLabelValues("client_limit")
+	replacedConnectionCounter = droppedConnectionCounter.WithLabelValues("idle_at_client_limit")
+)
+
 func init() {
 	// rate() misses the first increase of a series that did not start at zero.
 	refusalCounter.WithLabelValues(string(protocol.RefusalOverloaded))

@@ -68,10 +68,7 @@ func NewServerWithLimits(backend Backend, settings config.API, limits Limits, lo
 }
 
 func newServer(backend Backend, settings config.API, limits Limits, logger *slog.Logger, predecessor *Server) (*Server, error) {
-	if settings.TokensFile == "" {
-		limits.MaxUnauthenticatedPerAddress = limits.MaxUnauthenticated // Every caller has the same address.
-	}
-	s := &Server{limits: limits, mux: http.NewServeMux(), connections: newConnectionLimiter(limits), errorWriter: connect.NewErrorWriter()}
+	s := &Server{limits: limits, mux: http.NewServeMux(), connections: newConnectionLimiter(limits, logger), errorWriter: connect.NewErrorWriter()}
 	s.publicMemory.budget = &budget{getCapacity: func() int { return publicMemorySize }}
 	memory := &budget{getCapacity: func() int { return limits.MaxMemorySize }}
 	cpu := &cpuLimiter{getCoreCount: limits.GetSpareCoreCount}
