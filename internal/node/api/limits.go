@@ -45,6 +45,9 @@ const (
 	// publicMemorySize is the budget of refusals and of requests that need no token.
 	publicMemorySize      = 64 << 20
 	idleConnectionTimeout = 2 * time.Minute
+	// A frozen HTTP/2 client keeps its block streams for pingInterval + pingTimeout. The sum is
+	// below the 30 s for which the SDKs retry, so its replacement gets those streams.
+	pingInterval, pingTimeout = 10 * time.Second, 15 * time.Second
 	// receiveWindowSize carries 50,000 transfers a second over a 250 ms round trip.
 	receiveWindowSize = 3 << 20
 )

@@ -114,7 +114,7 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameSize,
 			MaxReceiveBufferPerConnection: receiveWindowSize, MaxReceiveBufferPerStream: receiveWindowSize,
-			SendPingTimeout: idleConnectionTimeout / 2, WriteByteTimeout: s.limits.WriteTimeout,
+			SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: s.limits.WriteTimeout,
 		},
 	}
 }
