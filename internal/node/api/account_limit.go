@@ -119,12 +119,12 @@ func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 	}
 	waitContext, cancel := limitCPUWait(ctx)
 	defer cancel()
-	release, err := c.beginPage(waitContext, c.quota.pageSlots)
+	release, err := c.beginPage(waitContext, c.getReadShare().pageSlots)
 	if err != nil {
 		return s.convertError(ctx, err)
 	}
 	defer release()
-	defer func(startTime time.Time) { c.quota.cpu.chargeRead(time.Since(startTime)) }(time.Now())
+	defer func(startTime time.Time) { c.getReadShare().cpu.chargeRead(time.Since(startTime)) }(time.Now())
 	assetCount := protocol.AssetID(len(s.backend.GetSystem().Assets))
 	for _, address := range c.Accounts.ListAddresses() {
 		if key == protocol.ComputeSignersKey(address) || key == record.ComputeFlagsKey(address) {

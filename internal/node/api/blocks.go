@@ -107,7 +107,8 @@ func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly boo
 	if err := s.backend.WaitForHeight(ctx, height); err != nil {
 		return nil, err
 	}
-	if err := getQuota(ctx).cpu.waitAndCharge(ctx, blockMessageCost); err != nil {
+	getCall(ctx).readClass = s.selectBlockClass(height)
+	if err := getCall(ctx).getReadShare().cpu.waitAndCharge(ctx, blockMessageCost); err != nil {
 		return nil, err
 	}
 	if isHeaderOnly {
@@ -115,7 +116,7 @@ func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly boo
 		message := describeBlock(block)
 		return message, cmp.Or(err, getCall(ctx).reserveReply(message))
 	}
-	release, err := getCall(ctx).beginPage(ctx, getQuota(ctx).pageSlots)
+	release, err := getCall(ctx).beginPage(ctx, getCall(ctx).getReadShare().pageSlots)
 	if err != nil {
 		return nil, err
 	}

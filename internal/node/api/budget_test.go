@@ -26,7 +26,7 @@ func TestGreedyClientsLeaveCapacityForANewOne(t *testing.T) {
 func TestGrowthBudgetAdmitsPaymentFilesAfterUnfundedEntriesAreRefused(t *testing.T) {
 	limits := NewDefaultLimits()
 	limits.FundedGrowth.EntriesPerSecond, limits.UnfundedGrowth.EntriesPerSecond = 1, 1
-	client := newQuota(limits, nil, nil, nil)
+	client := newQuota(limits, nil, nil, new(cpuLimiters))
 	require.Nil(t, client.chargeGrowth(0, limits.UnfundedGrowth.BurstCount))
 	require.Equal(t, protocol.RefusalOverloaded, client.chargeGrowth(1, 1000).Code)
 	for range 1_000_000 {

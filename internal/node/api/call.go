@@ -35,8 +35,10 @@ type call struct {
 	// unproductiveSize counts the received bytes that no entry accounts for, until they are charged.
 	unproductiveSize int
 
-	// The goroutine that sends messages owns reply.
+	// The goroutine that sends messages owns these two fields.
 	reply allocation
+	// readClass is that of the route, or of the block that a stream reads.
+	readClass readClass
 }
 
 func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
@@ -82,7 +84,7 @@ func (c *call) finishCall() {
 func (c *call) reserveReply(message proto.Message) error {
 	size := proto.Size(message)
 	if !c.route.isSettlement {
-		c.quota.cpu.chargeRead(time.Duration(size) * replyByteCost)
+		c.getReadShare().cpu.chargeRead(time.Duration(size) * replyByteCost)
 	}
 	return c.reply.resize(replySizeFactor * size)
 }
@@ -94,7 +96,7 @@ func (s *service) chargeUnaryReplies(handle connect.UnaryFunc) connect.UnaryFunc
 		if c.route.isPage {
 			waitContext, cancel := limitCPUWait(ctx)
 			defer cancel()
-			release, err := c.beginPage(waitContext, c.quota.pageSlots)
+			release, err := c.beginPage(waitContext, c.getReadShare().pageSlots)
 			if err != nil {
 				return nil, s.convertError(ctx, err)
 			}
@@ -122,7 +124,7 @@ func (c *call) beginPage(ctx context.Context, slots *semaphore.Weighted) (releas
 	if slots.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
-	if err = c.quota.cpu.waitAndCharge(ctx, 0); err == nil {
+	if err = c.getReadShare().cpu.waitAndCharge(ctx, 0); err == nil {
 		err = c.reply.resize(pageReservationSize)
 	}
 	if err != nil {

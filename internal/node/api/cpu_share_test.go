@@ -21,6 +21,7 @@ import (
 func newBusyFixture(t *testing.T) *fixture {
 	return newFixture(t, func(settings *config.API, limits *api.Limits) {
 		settings.TokensFile, limits.GetSpareCoreCount = createCredentials(t).TokensFile, func() float64 { return 1e-8 }
+		limits.ReservedCoreCount = 0
 	})
 }
 
@@ -111,8 +112,11 @@ func TestOpenBlockStreamWaitsForTheDebtOfItsClient(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, stream.Receive(), stream.Err())
 	for f.server.GetCPUBacklog("first") < api.CPUBurst {
-		_, err = service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+		// Opening a stream is charged to the share of live blocks.
+		header, err := service.StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{ToHeight: 1, HeadersOnly: true})
 		require.NoError(t, err)
+		require.True(t, header.Receive(), header.Err())
+		require.NoError(t, header.Close())
 	}
 	committedAt := time.Now()
 	f.CommitBlock(apitest.BlockOptions{})

@@ -11,11 +11,13 @@ func (s *Server) ServeRequest(w http.ResponseWriter, request *http.Request) {
 }
 
 // GetCPUBacklog returns the CPU time that is charged to a client.
-func (s *Server) GetCPUBacklog(clientName string) time.Duration {
-	account := s.authenticator.listQuotas()[clientName].cpu
-	account.limiter.mutex.Lock()
-	defer account.limiter.mutex.Unlock()
-	return account.backlog
+func (s *Server) GetCPUBacklog(clientName string) (backlog time.Duration) {
+	for _, share := range s.authenticator.listQuotas()[clientName].reads {
+		share.cpu.limiter.mutex.Lock()
+		backlog += share.cpu.backlog
+		share.cpu.limiter.mutex.Unlock()
+	}
+	return backlog
 }
 
 const CPUBurst = cpuBurst
@@ -30,13 +32,15 @@ func (s *Server) ExhaustCPUShare(clientName string) time.Duration {
 
 // ExhaustReadShare gives a client the largest debt of reads.
 func (s *Server) ExhaustReadShare(clientName string) {
-	s.authenticator.listQuotas()[clientName].cpu.chargeRead(time.Hour)
+	for _, share := range s.authenticator.listQuotas()[clientName].reads {
+		share.cpu.chargeRead(time.Hour)
+	}
 }
 
 // HasDelayedSubmissions reports whether anything was ever charged to a debt that a client's transactions wait for.
 func (s *Server) HasDelayedSubmissions(clientName string) bool {
 	client := s.authenticator.listQuotas()[clientName]
-	client.cpu.limiter.mutex.Lock()
-	defer client.cpu.limiter.mutex.Unlock()
+	client.reads[bulkReads].cpu.limiter.mutex.Lock()
+	defer client.reads[bulkReads].cpu.limiter.mutex.Unlock()
 	return !client.submissions.small.debt.drainedAt.IsZero() || !client.submissions.bulk.debt.drainedAt.IsZero()
 }

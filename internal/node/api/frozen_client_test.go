@@ -55,26 +55,33 @@ func (c freezableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// startMemoryServer serves backend within a synctest bubble. Each client has its own connection.
+func startMemoryServer(t *testing.T, backend api.Backend, limits api.Limits) (connectClient func(isFrozen *atomic.Bool) nerovav1connect.LedgerServiceClient) {
+	server, err := api.NewServerWithLimits(backend, config.API{}, limits, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	listener := &memoryListener{connections: make(chan net.Conn)}
+	go func() { _ = server.Serve(listener) }() // It returns nil after Shutdown.
+	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
+	return func(isFrozen *atomic.Bool) nerovav1connect.LedgerServiceClient {
+		httpClient := newHTTP2Client("")
+		httpClient.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			dialed, accepted := net.Pipe()
+			listener.connections <- accepted
+			return freezableConnection{dialed, isFrozen}, nil
+		}
+		return nerovav1connect.NewLedgerServiceClient(httpClient, "http://localhost", connect.WithGRPC())
+	}
+}
+
 func TestOnlyAFrozenSubscriberLosesItsStreamBeforeItsReplacementTimesOut(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, limits := apitest.NewNetwork(t, 4), api.NewDefaultLimits()
 		limits.MaxBlockStreams = 1
-		server, err := api.NewServerWithLimits(network.AddNode(), config.API{}, limits, slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		listener := &memoryListener{connections: make(chan net.Conn)}
-		go func() { _ = server.Serve(listener) }() // It returns nil after Shutdown.
-		defer func() { require.NoError(t, server.Shutdown(t.Context())) }()
+		connectClient := startMemoryServer(t, network.AddNode(), limits)
 		network.CommitBlock(apitest.BlockOptions{})
 		subscribe := func(isFrozen *atomic.Bool) error {
-			httpClient := newHTTP2Client("")
-			httpClient.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-				dialed, accepted := net.Pipe()
-				listener.connections <- accepted
-				return freezableConnection{dialed, isFrozen}, nil
-			}
-			service := nerovav1connect.NewLedgerServiceClient(httpClient, "http://localhost", connect.WithGRPC())
-			stream, err := service.StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{})
+			stream, err := connectClient(isFrozen).StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{})
 			if err != nil || stream.Receive() {
 				return err
 			}

@@ -15,7 +15,7 @@ func TestOneClientAddsLittlePermanentStateInADay(t *testing.T) {
 	const maxEntryCount, entriesPerMinute = 4_000_000_000 / 49, 60 * 10_000
 	entryCount := 0
 	synctest.Test(t, func(*testing.T) {
-		client := newQuota(NewDefaultLimits(), nil, nil, nil)
+		client := newQuota(NewDefaultLimits(), nil, nil, new(cpuLimiters))
 		for range 24 * 60 {
 			if client.chargeGrowth(entriesPerMinute, 0) == nil {
 				entryCount += entriesPerMinute

@@ -64,11 +64,13 @@ type Limits struct {
 	// MaxBlockStreams is low because each stream reads the disk as fast as its client allows.
 	MaxBlockStreams int
 	// MaxParallelism bounds the batches of each admissionLane, the statement pages and the other
-	// large replies that the node works on at once, each separately. Further ones wait.
+	// large replies of each readClass that the node works on at once, each separately. Further ones wait.
 	MaxParallelism int
 	// GetSpareCoreCount returns the CPU seconds per second, above 0, that the node can
 	// afford now for the reads and unproductive entries of all clients.
 	GetSpareCoreCount func() float64
+	// ReservedCoreCount is the CPU seconds per second that paymentReads and liveReads each keep at a busy node.
+	ReservedCoreCount float64
 	// GetMaxConnections returns the number of connections of all callers together.
 	GetMaxConnections func() int
 	// MaxUnauthenticated bounds the connections that have not sent an authenticated
@@ -94,6 +96,7 @@ func NewDefaultLimits() Limits {
 		UnfundedGrowth:    GrowthRate{EntriesPerSecond: 100, BurstCount: 2_000},
 		MaxParallelism:    max(1, parallel.WorkerCount()/2),
 		GetSpareCoreCount: func() float64 { return meter.getHeadroom() * targetUtilization * float64(parallel.WorkerCount()) },
+		ReservedCoreCount: float64(parallel.WorkerCount()) / 8,
 		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		HeartbeatInterval: 150 * time.Millisecond,

@@ -49,7 +49,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 		isJSON:  strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json"),
 		request: allocation{account: memory}, reply: allocation{account: memory},
 	}
-	c.debt = caller.selectDebt(c.route)
+	c.debt, c.readClass = caller.selectDebt(c.route), c.route.readClass
 	if err := cmp.Or(caller.checkScopes(c.route.scopes), caller.checkPath(request.URL.Path)); err != nil {
 		return err
 	} else if s.ctx.Err() != nil {
@@ -100,7 +100,7 @@ func (c *call) waitForCPU(request *http.Request) (err error) {
 	}
 	ctx, cancel := limitCPUWait(request.Context())
 	defer cancel()
-	return c.quota.cpu.waitAndCharge(ctx, callCost)
+	return c.getReadShare().cpu.waitAndCharge(ctx, callCost)
 }
 
 // servePublic runs a handler whose memory no client pays for. Refusing it would

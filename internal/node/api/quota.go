@@ -16,9 +16,9 @@ type quota struct {
 	connections                  connectionAccount
 	inFlight, blockStreams       nonblockingSemaphore
 	blockLookups                 nonblockingSemaphore
-	statementSlots, pageSlots    *semaphore.Weighted
+	statementSlots               *semaphore.Weighted
 	fundedGrowth, unfundedGrowth *rate.Limiter
-	cpu                          *cpuAccount
+	reads                        [readClassCount]readShare
 	// submissions admit transactions, and lookups admit IDs.
 	submissions, lookups admissionLanes
 	heartbeatDebt        *cpuDebt
@@ -26,16 +26,16 @@ type quota struct {
 	reservedCount atomic.Int64
 }
 
-func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quota {
-	cpuShare := cpu.newAccount()
+func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiters) *quota {
+	reads := cpu.newReadShares(limits.MaxParallelism)
+	cpuShare := reads[bulkReads].cpu
 	return &quota{
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		blockLookups: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		fundedGrowth: limits.FundedGrowth.newLimiter(), unfundedGrowth: limits.UnfundedGrowth.newLimiter(),
-		pageSlots:      semaphore.NewWeighted(int64(limits.MaxParallelism)),
 		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		cpu:            cpuShare, heartbeatDebt: &cpuDebt{account: cpuShare},
+		reads:          reads, heartbeatDebt: &cpuDebt{account: cpuShare},
 		submissions: newAdmissionLanes(limits.MaxParallelism, cpuShare), lookups: newAdmissionLanes(limits.MaxParallelism, cpuShare),
 	}
 }

@@ -15,6 +15,8 @@ type route struct {
 	isSettlement bool
 	// acceptsTransactions and isHeartbeat select the debt of a settlement call.
 	acceptsTransactions, isHeartbeat bool
+	// readClass applies unless isSettlement is set.
+	readClass readClass
 	// isPage means that the reply can take megabytes, and milliseconds of CPU time.
 	isPage bool
 	// isRequestStream means that the client may send several messages.
@@ -33,13 +35,14 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isSettlement: true, acceptsTransactions: true, isRequestStream: true},
 	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead, isSettlement: true},
 	nerovav1connect.LedgerServiceGetHeartbeatProcedure:     {scopes: credentials.ScopeRead, isSettlement: true, isHeartbeat: true},
-	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
-	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
+	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead, readClass: liveReads},
+	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetBalancesProcedure:      {scopes: credentials.ScopeRead, isPage: true},
-	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true},
-	nerovav1connect.LedgerServiceGetPaymentStatusProcedure: {scopes: credentials.ScopeRead, isPage: true},
-	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
-	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},
+	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true, readClass: paymentReads},
+	nerovav1connect.LedgerServiceGetPaymentStatusProcedure: {scopes: credentials.ScopeRead, isPage: true, readClass: paymentReads},
+	nerovav1connect.LedgerServiceGetStateProcedure:         {scopes: credentials.ScopeRead, readClass: paymentReads},
+	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes, readClass: paymentReads},
+	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetTimelineProcedure:      {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes},

@@ -71,7 +71,7 @@ func newServer(backend Backend, settings config.API, limits Limits, logger *slog
 	s := &Server{limits: limits, mux: http.NewServeMux(), connections: newConnectionLimiter(limits, logger), errorWriter: connect.NewErrorWriter()}
 	s.publicMemory.budget = &budget{getCapacity: func() int { return publicMemorySize }}
 	memory := &budget{getCapacity: func() int { return limits.MaxMemorySize }}
-	cpu := &cpuLimiter{getCoreCount: limits.GetSpareCoreCount}
+	cpu := newCPULimiters(limits)
 	createQuota := func() *quota {
 		memory.addClient()
 		s.connections.authenticated.addClient()

@@ -62,7 +62,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	if query.Reference == "" && query.PaymentID == "" && !query.SelectsMints { // Otherwise the page lacks most of the entries that were read.
 		cost = min(cost, estimateStatementCost(page))
 	}
-	getQuota(ctx).cpu.chargeRead(cost)
+	getCall(ctx).getReadShare().cpu.chargeRead(cost)
 	response, err := encodeStatement(page)
 	return response, s.convertError(ctx, err)
 }
