@@ -12,6 +12,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
 - [simulator-seeds](simulator-seeds.md): scenarios judged over many seeds, narrow links, and an adversary of the locking rules.
 - [typescript-payment-records](typescript-payment-records.md): bursts of payments and distant nodes in the TypeScript client, and what the model of version 6 found.
+- [api-shares](api-shares.md): reads that keep a share under load, and limits that refused ordinary clients.
 - [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
 
 ## Consensus and recovery
