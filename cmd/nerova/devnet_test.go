@@ -20,7 +20,7 @@ func TestDevnetRunNamesTheInvalidFlag(t *testing.T) {
 		"--rolling-upgrade --duration 10s":     "needs at least 1m16s",
 		"--bursts 4":                           "covers 4 bursts of 10s",
 		"--reference-share 2":                  "reference share is 2",
-		"--resign-share 0.1":                   "need a keyed share above 0",
+		"--resign-share 0.1":                   "need a keyed share or a payment ID share above 0",
 		"--restart-only":                       "--restart-only has no effect without --rolling-upgrade",
 		"--steps 100:1s --rate 5":              "--rate has no effect with --steps",
 		"--steps 100:1s,200":                   `step 2 is "200", expected a rate and a positive duration`,
