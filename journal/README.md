@@ -8,6 +8,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
 - [timelines](timelines.md): where the time of release 5's rules goes, how it is recorded, and how the checker treats payment IDs and a partial chain.
 - [serial-work](serial-work.md): what left half of eight cores idle, and the roofline with and without AVX-512.
+- [send-queue](send-queue.md): one paced queue for each node, blocks that fit narrow links, and BBR.
 - [lanes](lanes.md): batches that outlive rounds against the segment stream, and the plan for their integration.
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
 - [simulator-seeds](simulator-seeds.md): scenarios judged over many seeds, narrow links, and an adversary of the locking rules.

@@ -12,6 +12,8 @@
 //		// Write chunks. Once the connection has accepted them, call Release(flow) and repeat the loop.
 //	}
 //	// Repeat the loop at GetWakeTime.
+//
+// journal/send-queue.md has the measurements.
 package sendqueue
 
 import (
