@@ -27,6 +27,26 @@ Several checks were wrong instead of rare. Their set-up upgraded a validator in 
 
 Wrong guess: checking safety in `t.Cleanup` looked free. Memory grew until a run of eight seeds was killed at 127 GB, apparently because the testing package keeps each cleanup function, and so each simulation. With a deferred check and a memory limit, the suite needs about 1 GB for each core.
 
+## Is it as strict as one seed?
+
+A second reading found three gaps. A tolerated miss could have any size, a key with a wildcard gave every case the share of the worst (9 of 40 instead of 1 to 3 for four kinds of faulty proposer), and a share above a third could grow to 100%. Each case now has its own row and a `maxMiss`, and four cases that never failed are ordinary again. The suite runs about as many simulations as before: 776 against 788.
+
+The bounds came from seeds 0 to 39, at up to about twice the largest miss. Seeds 1000 to 1011 exceeded two of them without any change of the product, and those were raised: a throughput of 497 against a limit of 4,000, and neither hidden proposer suspended. The second therefore bounds nothing, and only its share is judged. Seed 1007 also failed `line_of_seven`, where a node was not current for one sample. Seeds 0 to 99 did not, so it has no row.
+
+These regressions were injected into release 5.1 and into this build:
+
+| Regression | One seed | Several seeds |
+|---|---|---|
+| No resend of votes; repair after 3.5 s instead of 350 ms; a timeout increment of 1.2 s instead of 500 ms; a late reply marks no record stale; the mutants `copy_displaces_original`, `suspensions_ignored`, `first_sender_fills_block` and `any_failure_lowers_capacity` | Fails | Fails |
+| No second forward of what a closed block lacks; a `recoveryInterval` of 1.5 s instead of 500 ms | Fails `longer_round_trip` | Passes. That case fails on 4 and 7 of 40 seeds, and on 6 without the regression, so seed 0 failed by chance. |
+| Links count as silent 1 to 2 s later | Fails only because an expected failure no longer occurs | That scenario passes. |
+| A `workBudget` of 1.7 s instead of 870 ms | Fails two limits | Passes on four seeds. The shares grow from 1 of 40 or 48 to 4 and 3 of 40, and on 40 seeds one miss exceeds its bound. |
+| A `silenceTimeout` of 700 ms instead of 350 ms | Passes | Not run |
+
+For each, only the scenarios that failed on one seed ran on several. The fourth row is the remaining gap: a rare share that grows by a few points passes, where one seed would fail with that probability. A change of timing therefore needs `-seed-count 40`.
+
+`TestBurstIsNotRefusedDuringConcurrentCheckpoints` was no regression of asynchronous signing. On the preceding commit, the 9 of 12 seeds that passed committed no block in the 12 s, and the other 3 refused payments after their first block, at 7 s. Now all 12 commit a block within 8 s, and then refuse.
+
 ## Releases 4 to 6
 
 Builds now separate their capabilities from their newest protocol version, so hosts of releases 4 to 6 still activate every version. Release 4 repairs lost votes, which undid the scripted losses of seven scenarios until they lost the repaired copies too. It also hides the mutant `votes_never_resent` from random schedules, so a script catches that one.

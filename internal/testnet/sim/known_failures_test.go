@@ -47,7 +47,7 @@ var knownFailures = map[string][]knownFailure{
 		{"p99 exceeds the limit", 2, 40, 2},
 	},
 	"TestFaultyProposersAreSuspended/propose_without_offer": {
-		{"a faulty proposer is not suspended", 7, 40, 1},
+		{"a faulty proposer is not suspended", 10, 52, 2},
 		{"p99 exceeds the limit", 9, 40, 7},
 	},
 	"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/abandon_outline": {
@@ -200,6 +200,6 @@ var knownFailures = map[string][]knownFailure{
 		{"the validator lags before its restart", 8, 40, 6},
 	},
 	"TestVerySlowLinkKeepsTheGapBound": {
-		{"the throughput is too low", 5, 40, 3000},
+		{"the throughput is too low", 10, 52, 3800},
 	},
 }
