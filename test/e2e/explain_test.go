@@ -29,6 +29,7 @@ func (n *testNetwork) requireExplainError(index int, height, expected string) {
 }
 
 func TestExplainNamesTheValidatorsThatDoNotVote(t *testing.T) {
+	t.Parallel()
 	network, connection := startNetwork(t, newMonitoredScenario(previousRelease))
 	n := &testNetwork{Network: network, t: t, client: connection}
 	n.requireExplainError(1, "1", "records no timelines: they need release 6 or later")

@@ -19,6 +19,7 @@ import (
 
 // Validators 0 and 1 gain timelines by an upgrade, and validator 0 loses its first ones in a crash.
 func TestRunPaysIDsOnceThroughFaultsAndShowsWhereTheTimeGoes(t *testing.T) {
+	t.Parallel()
 	plan := newFastScenario(4, previousRelease,
 		newUpgrade(2000, latestRelease, 0), newUpgrade(4000, latestRelease, 1), newEvent(7000, scenario.Kill, 0), newEvent(10_000, scenario.Start, 0))
 	workload := newWorkload(4, 2000, 60)
@@ -107,6 +108,7 @@ var paymentRecordAnswers = []string{
 
 // A dated payment is too old 4 s after its first line, so repeats meet its record before and after the pruning.
 func TestRunPaysRecordsOnceThroughFaultsAndPruning(t *testing.T) {
+	t.Parallel()
 	plan := newFastScenario(4, latestRelease, listPaymentFaults(3000)...)
 	plan.PaymentRetentionMs = protocol.MinPaymentRetentionMs
 	result := runScenario(t, plan, writePaymentIDTrace(t, 14_000, (protocol.MinPaymentRetentionMs-4000)*time.Millisecond))
@@ -128,6 +130,7 @@ func TestRunPaysRecordsOnceThroughFaultsAndPruning(t *testing.T) {
 // The faults occur before and after the activation, and the accounts migrate by themselves.
 // IDs that were paid or canceled with keys are repeated with records.
 func TestRunPaysIDsOnceThroughFaultsAndTheActivationOfRecords(t *testing.T) {
+	t.Parallel()
 	plan := newFastScenario(4, previousRelease, slices.Concat(listPaymentFaults(7000), listPaymentFaults(17_000))...)
 	for index := range plan.Validators {
 		plan.Events = slices.Insert(plan.Events, index, newUpgrade(int64(1000+1500*index), latestRelease, index))
