@@ -13,6 +13,16 @@ Five failures had one trait: a limit against a hostile client also stopped an or
 
 All reads of a client waited in one queue, whose rate fell to 1/32 of the cores once settlement used half of them. Live blocks and the reads of a payment now each have their own queue, page slots and a floor of 1/8 of the cores. With one queue for both, a client's streams would delay its payments. The cost is that a flood of reads can take 9/32 of a busy node instead of 1/32.
 
+Four validators on one core each settled 58,000 transfers a second for 20 s, at about 70% of the core. Four streams followed one node, which takes 232,000 transactions a second.
+
+| Build | Streamed per second, in each run | Median lag | p99 of the lag, with the initial catch-up |
+|---|---|---|---|
+| One queue | 53,000; 60,000 | 1.2 s; 1.1 s | 14.8 s; 12.8 s |
+| Three classes | 134,000 | 2.6 s | 8.1 s |
+| And 2 ns instead of 4 for a byte of a live binary block | 223,000; 220,000 | 0.4 s; 0.6 s | 2.8 s; 3.1 s |
+
+The floor alone was a wrong guess: the streams stopped exactly at 1/8 of a core by the estimate, and used about half of that. Beside 40,000 transfers a second, 300 callers of version 5's `PayOnce` paid 77 a second before and 150 after, in one run each.
+
 ## Options that were not built
 
 - **Stored transitions served as bytes** would spare only the node. The cache also covers clients, catch-up and governance, which all decode sets.

@@ -84,7 +84,7 @@ func (c *call) finishCall() {
 func (c *call) reserveReply(message proto.Message) error {
 	size := proto.Size(message)
 	if !c.route.isSettlement {
-		c.getReadShare().cpu.chargeRead(time.Duration(size) * replyByteCost)
+		c.getReadShare().cpu.chargeRead(estimateReplyCost(size, c.readClass, c.isJSON))
 	}
 	return c.reply.resize(replySizeFactor * size)
 }

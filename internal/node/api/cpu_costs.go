@@ -15,6 +15,8 @@ const (
 	blockMessageCost = 50 * time.Microsecond
 	// replyByteCost applies to the replies of reads.
 	replyByteCost = 4 * time.Nanosecond
+	// liveByteCost applies instead to a binary message of liveReads, which is copied from the page cache.
+	liveByteCost = 2 * time.Nanosecond
 	// loadedResultCost applies to each result of a block whose receipt tree is rebuilt.
 	loadedResultCost = 500 * time.Nanosecond
 
@@ -31,6 +33,13 @@ const (
 	receivedByteCost    = 10 * time.Nanosecond
 	productiveEntrySize = 512
 )
+
+func estimateReplyCost(size int, class readClass, isJSON bool) time.Duration {
+	if class == liveReads && !isJSON {
+		return time.Duration(size) * liveByteCost
+	}
+	return time.Duration(size) * replyByteCost
+}
 
 func estimateAnswerCost(outcome nodeinfo.Outcome) time.Duration {
 	unitCount := max(1, outcome.CheckedSignatureCount)

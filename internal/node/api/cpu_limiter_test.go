@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/parallel"
 )
 
 func TestClientsGetEqualCPUTimeWhateverTheirConcurrencyAndCallSize(t *testing.T) {
@@ -54,4 +56,10 @@ func TestDebtIsBoundedAndThatOfReadsDelaysNoSubmission(t *testing.T) {
 		require.Zero(t, debt.getDelay())
 		require.True(t, debt.allowBlockLoad(1))
 	})
+}
+
+func TestReservedShareCarriesFourLiveStreamsOfABusyNode(t *testing.T) {
+	const streamCount, transfersPerCoreSecond, bytesPerTransfer = 4, 60_000, 235
+	cost := estimateReplyCost(streamCount*transfersPerCoreSecond*bytesPerTransfer*parallel.WorkerCount(), liveReads, false)
+	require.Less(t, cost.Seconds(), NewDefaultLimits().ReservedCoreCount)
 }
