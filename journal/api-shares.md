@@ -9,6 +9,8 @@ Five failures had one trait: a limit against a hostile client also stopped an or
 | 800 connections at once from one address | At most 512 of an address could be unauthenticated | Only the node's limit of 2,048 remains | 288 reset | None |
 | 10 replacements of 10 frozen subscribers | The node pinged after 60 s, and clients retry for 30 s | It pings after 10 s, and still waits 15 s for the reply | 4 exited | None; served after 25 s |
 
+The shorter frames raise a client's socket reads from 640 to 1,560 a second at 50,000 transfers a second. In three alternating runs of `BenchmarkSettle`, a transfer took 14.1 to 15.6 µs of CPU time before, and 14.5 to 16.4 µs after.
+
 ## Shares of CPU time
 
 All reads of a client waited in one queue, whose rate fell to 1/32 of the cores once settlement used half of them. Live blocks and the reads of a payment now each have their own queue, page slots and a floor of 1/8 of the cores. With one queue for both, a client's streams would delay its payments. The cost is that a flood of reads can take 9/32 of a busy node instead of 1/32.
