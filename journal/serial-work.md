@@ -11,7 +11,7 @@ A validator with eight cores stopped at about 120,000 tx/s with half of them idl
     benchmarks/saturation.sh bin/nerova 1 8 240000 --block-interval-ms 250
     go run ./benchmarks/execution -directory D -accounts 1000000 -transfers 100000 -segments 8 -blocks 10 -warm-up 200000
 
-One million cached accounts, loopback, and one client. Old and new builds alternated three times on an otherwise idle virtual machine with 32 EPYC cores. Every figure is the median, with the range in parentheses. The old build is ba0a74b5. The last step lasts only 8 to 10 s, and the load exceeds the capacity, so these are peaks of goodput and no rates held at a given latency. Nothing here measures a wide-area network or a cold state.
+One million cached accounts, loopback, and one client. Old and new builds alternated three times on an otherwise idle virtual machine with 32 EPYC cores, whose host had other tenants. A figure with a range in parentheses is a median. The old build is ba0a74b5. The last step lasts only 7 to 10 s, and the load exceeds the capacity, so these are peaks of goodput and no rates held at a given latency. Nothing here measures a wide-area network or a cold state.
 
 ## Changes
 
@@ -38,7 +38,21 @@ One validator of eight cores, 250 ms blocks, Zipf, 240,000 tx/s offered, with th
 | From execution to the prevote, ms | 6 (5 to 7) | 3 (1 to 4), for twice the block |
 | Commit of 100,000 transfers in `benchmarks/execution`, ms | 46 (37 to 48) | 27 (26 to 30) |
 
-That machine's processor did not report AVX-512 IFMA.
+That machine's processor did not report AVX-512 IFMA. The last row is the gain of the log's change alone, and the row before it mostly that of the staged body.
+
+### A second series was inconclusive
+
+It ran on a machine without AVX-512, whose cores waited 23 to 656 s in all for the host in each run of about 80 s, against 0 to 25 s above. The first two rows and the execution benchmark also ran beside each other, with 8 cores for each load generator instead of 24. All runs are listed, in thousands of tx/s:
+
+| Waiting for the host, s | Old: 656 | 256 | 23 | New: 180 | 389 | 39 |
+|---|---|---|---|---|---|---|
+| One validator as above; *old* has only the change of admission | 26 | 167 | 146 | 49 | 133 | 136 |
+| Four of 2 cores, uniform, 1 s blocks, 60,000 offered | 20 | 59 | 57 | 18 | 56 | 56 |
+| Four of 8 cores, Zipf, 500 ms blocks, 200,000 offered | timed out | 74 | 168 | 143 | 78 | 177 |
+
+- Admission alone reached 146,000 and 167,000 tx/s, above every run of the old build in the first series. **The other changes showed no further goodput**, and the new build was lower in two of three pairs. Under 5 cores were busy in those runs, so the load generator may have been the limit.
+- **Four validators showed no gain beyond the noise**, and the CPU time of a transfer did not fall: 26 to 29 µs on two cores, and 22 µs on eight in the quietest pair. There, the commit followed the cutoff after 329 ms instead of 441. Half of the cores were still idle, with the load generator on the same ones, and we have no profile of it. Measure that next.
+- The gain of 34ba500a is not established. Executing 100,000 transfers on eight cores took 110 ms (108 to 146) against 102 (94 to 155) here, and 88 (85 to 99) against 110 (94 to 123) on another busy machine.
 
 ## Roofline
 
@@ -77,7 +91,7 @@ The second validator admitted a part of the load. Its signatures cost more than 
 
 ## What stands in the way
 
-**CPU time, in a flat profile.** After the changes, no function has over 6% of a saturated validator's samples: copying 5.7%, `idmap` 5.3%, system calls 4.6%, vector SHA-256 3.7%. Allocation has 10% with its callees. These remain, as shares of that profile:
+**For one validator, CPU time, in a flat profile.** After the changes, no function has over 6% of a saturated validator's samples: copying 5.7%, `idmap` 5.3%, system calls 4.6%, vector SHA-256 3.7%. Allocation has 10% with its callees. These remain, as shares of that profile:
 
 - The state read of admission, 8%. It repeats the walk that execution makes later.
 - Three decodings of each transaction, by `Check`, `Admit` and `Prepare`, 7%. One preparation could serve all, but would stay in memory while the transaction is pending, and admission reads other keys than execution.
