@@ -16,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 )
 
@@ -119,11 +120,22 @@ func TestStatementIsCompleteAfterRollbackCrashAndDamage(t *testing.T) {
 
 func TestStatementSeparatesCreditsFromFailuresAndDuplicates(t *testing.T) {
 	t.Parallel()
-	network, founders := foundConsortium(t, 1, latestRelease)
-	validator, recipient, key := founders[0], protocol.Address{1}, protocol.IdempotencyKey{Series: protocol.Series{7}, Index: 3}
+	plain, key := protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(25)}, protocol.IdempotencyKey{Series: protocol.Series{7}, Index: 3}
+	for version, transfer := range map[int]protocol.Operation{
+		5:             keyed.Transfer{Transfer: plain, Details: keyed.Details{Key: key}},
+		latestRelease: record.Payment{Operation: plain, Details: record.Details{Key: key}},
+	} {
+		requireSeparatedStatement(t, version, transfer, plain.To, key)
+	}
+}
+
+// requireSeparatedStatement submits transfer, which pays 25 units to recipient under key, twice to a network that begins at version.
+func requireSeparatedStatement(t *testing.T, version int, transfer protocol.Operation, recipient protocol.Address, key protocol.IdempotencyKey) {
+	// The second validator stays on the release of version, so that no later version activates.
+	network, founders := foundConsortium(t, 2, version)
+	validator := founders[0]
 	validator.restartWithStatements(latestRelease, "voting")
 	connection := network.newClient(nil, validator)
-	transfer := record.Payment{Operation: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(25)}, Details: record.Details{Key: key}}
 	for _, operation := range []protocol.Operation{transfer, transfer, protocol.Transfer{To: recipient, Amount: protocol.NewAmount(9e18)}} {
 		transaction, err := connection.Sign(operation, loadgen.DeriveKey(1))
 		require.NoError(t, err)
