@@ -26,6 +26,8 @@ The router's counters showed what the simulator could not. During the collapse t
 | 10,000 offered: tx/s; p99 | | All; 2.6 s |
 | 100 Mbit/s, 10,000 offered: p99 | 1.90 s | 1.72 s |
 
+At `d73c99c7`, seeds 0 to 2 gave less: 10,785, 11,473 and 6,733 tx/s, with gaps of 2.0, 2.1 and 4.6 s. We have not found the cause.
+
 The limit is the link over the bytes of the code: 6.0 MB/s of payload over 360 bytes is 16,700 tx/s in the simulator. With processes, 210 bytes of shards and the receipts leave about 22,000.
 
 ## Each change alone
@@ -72,6 +74,8 @@ Wrong guesses:
 - **Delay alone starts pacing.** A busy start-up delayed all paths by 200 ms, and the nodes paced themselves at 1 Mbit/s. Pacing now needs traffic, and loss or 750 ms of delay.
 - **Acknowledgements show the rate.** Those of near and far peers overlap, and showed 1.5 times the link. The meter dates them back by their round trips.
 - **The rate may grow with the time since congestion.** Relays that burst every few heights then overshoot each time. It grows only while it delays messages.
+- **A lower rate ends congestion.** Other traffic or random loss outlasts every backoff. In the link model of `rate_test.go`, a fast link with up to 100 ms of jitter and 3% loss carried 12% of its load after 90 s. Pacing now stops to measure the link again at a quarter of the highest peak, and that link carries all of it. A threshold of 15% gave 96%.
+- **A third of the peers excludes a faulty one.** A third of two is none, so one lossy peer cut the model's throughput to 4%. One of two is now ignored.
 - **Blocks may use all of the rate.** In `TestNarrowLinksCarryALoadThatFitsThem`, 70%, 80% and 85% gave about 730, 860 and 857 tx/s, and at 92% one of four seeds failed a round. With 150 validators, 70%, 85% and 92% gave 11,539, 11,785 and 10,968.
 
 ## Loss and BBR

@@ -29,6 +29,9 @@ const (
 	slowGrowth, fastGrowth, slowGrowthCount = 0.0006, 0.01, 40
 	// Pacing ends after pacingTimeout without congestion.
 	pacingTimeout = time.Minute
+	// Congestion that lasts at minMaxPeakShare of the highest peak may have another cause, which no backoff ends.
+	// Pacing then ends, and cannot begin for probeDuration, in which the peak shows what the link carries.
+	minMaxPeakShare, probeDuration = 0.25, 1500 * time.Millisecond
 	// Less traffic than minBytesPerSecond is not taken for the cause of congestion.
 	minBytesPerSecond = 128 << 10
 )
@@ -84,6 +87,9 @@ type RateController struct {
 	// drainedAt is the last update without standingDelay.
 	drainedAt   time.Duration
 	growthCount int
+	// maxPeak is the highest peak since pacedAt.
+	maxPeak    float64
+	probeEndAt time.Duration
 }
 
 // GetRate returns the argument for Scheduler.SetRate.
@@ -114,11 +120,12 @@ func (c *RateController) Update(now time.Duration, paths []*Path, wasLimited boo
 		c.drainedAt = now
 	}
 	isOverflowing := loss >= policerLoss || delay >= targetDelay && loss >= overflowLoss || now >= c.drainedAt+standingDuration
+	c.maxPeak = max(c.maxPeak, peak)
 	switch {
 	case c.bytesPerSecond == Unlimited:
-		if isOverflowing && isSending {
+		if isOverflowing && isSending && now >= c.probeEndAt {
 			// The burst may have been shorter than the meter's window, so the rate starts high and in fast growth.
-			c.bytesPerSecond, c.pacedAt, c.congestedAt, c.growthCount = peak, now, now, slowGrowthCount
+			c.bytesPerSecond, c.maxPeak, c.pacedAt, c.congestedAt, c.growthCount = peak, peak, now, now, slowGrowthCount
 		}
 	case isOverflowing || delay >= targetDelay || loss >= targetLoss:
 		// The evidence of the unpaced burst says nothing about the first rate.
@@ -146,7 +153,13 @@ func (c *RateController) lowerRate(now time.Duration, peak float64) {
 		c.bytesPerSecond, c.loweredAt = backoffFactor*min(c.bytesPerSecond, peak), now
 	}
 	c.bytesPerSecond, c.congestedAt, c.growthCount = max(c.bytesPerSecond, minPeakShare*peak), now, 0
+	if c.bytesPerSecond < minMaxPeakShare*c.maxPeak {
+		c.bytesPerSecond, c.probeEndAt = Unlimited, now+probeDuration
+	}
 }
+
+// countIgnoredPaths returns a third of pathCount, but one of two, so that no single peer lowers the rate for another.
+func countIgnoredPaths(pathCount int) int { return max(pathCount/3, min(pathCount/2, 1)) }
 
 // measureDelay returns the queueing delay that most of the recent paths and over a third of all have reached.
 func measureDelay(now time.Duration, paths []*Path) time.Duration {
@@ -164,7 +177,7 @@ func measureDelay(now time.Duration, paths []*Path) time.Duration {
 	}
 	slices.Sort(recent)
 	slices.Sort(all)
-	return min(recent[(len(recent)-1)/2], all[len(all)-1-len(all)/3])
+	return min(recent[(len(recent)-1)/2], all[len(all)-1-countIgnoredPaths(len(all))])
 }
 
 // measureLoss returns the share of lost bytes, without the third of the paths that lost most.
@@ -178,7 +191,7 @@ func measureLoss(now time.Duration, paths []*Path) float64 {
 		}
 	}
 	slices.Sort(losses)
-	for _, loss := range losses[:len(losses)-len(losses)/3] {
+	for _, loss := range losses[:len(losses)-countIgnoredPaths(len(losses))] {
 		lostBytes += loss
 	}
 	return lostBytes / (1 + lostBytes + deliveredBytes)

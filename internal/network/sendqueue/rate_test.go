@@ -169,3 +169,27 @@ func TestRateFollowsTheLink(t *testing.T) {
 	m.runFor(pacingTimeout)
 	require.Equal(t, Unlimited, m.controller.GetRate())
 }
+
+func TestCongestionWithAnotherCauseDoesNotCollapseTheRate(t *testing.T) {
+	var m *linkModel
+	drawDelay := func() time.Duration { return time.Duration(m.random.IntN(100)) * time.Millisecond }
+	for name, impairPath := range map[string]func(int) (time.Duration, float64){
+		"random loss":     func(int) (time.Duration, float64) { return 0, 0.08 },
+		"busy processors": func(int) (time.Duration, float64) { return drawDelay(), 0.01 },
+		"cross traffic":   func(int) (time.Duration, float64) { return drawDelay(), 0.03 },
+	} {
+		m = newLinkModel(24, fastRate, 100*time.Millisecond, narrowRate)
+		m.impairPath = func(int) (time.Duration, float64) { return 0, 0.3 }
+		require.True(t, m.runFor(time.Second).wasPaced, name)
+		m.impairPath = impairPath
+		require.Greater(t, m.runFor(2*time.Minute).utilization*fastRate/narrowRate, 0.8, name)
+	}
+}
+
+func TestOneOfTwoPeersDoesNotStartPacing(t *testing.T) {
+	m := newLinkModel(2, fastRate, 100*time.Millisecond, narrowRate)
+	m.impairPath = func(index int) (time.Duration, float64) {
+		return time.Duration(index) * time.Second, 0.3 * float64(index)
+	}
+	require.False(t, m.runFor(time.Minute).wasPaced)
+}
