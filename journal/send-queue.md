@@ -30,6 +30,16 @@ At `d73c99c7`, seeds 0 to 2 gave less: 10,785, 11,473 and 6,733 tx/s, with gaps 
 
 The limit is the link over the bytes of the code: 6.0 MB/s of payload over 360 bytes is 16,700 tx/s in the simulator. With processes, 210 bytes of shards and the receipts leave about 22,000.
 
+The controller was later kept from lowering its rate without end. These runs of processes alternate the builds before and after that, one network at a time, without AVX-512 IFMA. None had a violation. Other tenants took up to six cores.
+
+| Case | `addd3a8d` | `d57004c7` |
+|---|---|---|
+| 50 Mbit/s, 20,000 offered: tx/s | 10,449; 6,837; 11,145 | 10,708; 8,772; 11,166 |
+| Worst 10 s | 7,888; 3,002; 10,005 | 7,835; 4,777; 8,612 |
+| Longest gap, s; failed rounds | 2.8, 3.0, 2.0; 1, 1, 0 | 1.7, 2.9, 3.7; 0, 1, 4 |
+| p99 of accepted payments, s | 23; 38; 27 | 24; 30; 34 |
+| 1% loss at 10,000 tx/s: p99, s | 1.68; 1.62; 1.61 | 1.60; 1.60; 1.70 |
+
 ## Each change alone
 
 On processes, in the order of building. Other work shared the machine.
