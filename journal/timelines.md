@@ -48,6 +48,26 @@ What it says:
 
 It does not cover 150 validators, narrow links or overload.
 
+## With the send queue and the shorter serial path
+
+The same command at `1a2ca47b`, on an otherwise idle AMD EPYC with AVX-512 IFMA, so without signature hints. Three runs had a p99 of 1,391, 1,383 and 1,483 ms, without a violation, a refusal or a failed round. They did not alternate with those above, and the machine differs. This is the slowest.
+
+| | Limit | 3,000 tx/s, 20 s | 10,000 tx/s, 15 s | 3,000 tx/s, 20 s |
+|---|---|---|---|---|
+| **Requests, p50; p99, in ms** | **740; 1,277** | **818; 1,393** | **972; 1,500** | **809; 1,323** |
+| *From the cutoff, in ms: half, 90%, last* | | | | |
+| Proposal | 46, 100, 101 | 59, 90, 90 | 132, 156, 160 | 60, 108, 108 |
+| Payload | 46, 100, 101 | 96, 133, 139 | 200, 248, 263 | 89, 118, 120 |
+| Prevote certificate | 119, 147, 147 | 176, 197, 198 | 294, 315, 324 | 169, 197, 198 |
+| **Committed** | **187, 234, 234** | **255, 278, 279** | **404, 449, 458** | **254, 271, 273** |
+| *A height's path at the first 90%* | | | | |
+| Computing; transfer of the block; disk | | 0.4%; 3.7%; 0.9% | 1.0%; 8.3%; 4.4% | 0.3%; 3.0%; 1.4% |
+| Waiting for the cutoff; the proposal; votes | | 75.1%; 5.9%; 14.0% | 59.7%; 12.1%; 14.5% | 74.6%; 6.2%; 14.5% |
+| Cores of the median validator | | 0.18 | 0.31 | 0.18 |
+| *Why the last were last* | | Proposal 40%, transfer 38% | Transfer 43%, proposal 27% | Proposal 45%, transfer 30% |
+
+On fast links these changes gain nothing at this load, and the last validators are still those in Asia. The machines wait for the cutoff and for messages, so the next gains need lanes and shorter heights.
+
 ## Recording
 
 | Option | Result |
