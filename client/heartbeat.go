@@ -7,9 +7,17 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// maxHeartbeatLag is the number of heights by which an available node's heartbeat
-// may trail the client's verified height. It allows for the time in transit.
-const maxHeartbeatLag = 2
+// An available node's heartbeat may trail the client's latest verified block by either
+// amount. They allow for the time in transit, which spans many short blocks.
+const (
+	maxHeartbeatLagHeights = 2
+	maxHeartbeatLagMs      = 2000
+)
+
+func isBehind(heartbeat *nerovav1.Heartbeat, verified protocol.Header) bool {
+	return verified.Height-min(verified.Height, heartbeat.GetHeight()) > maxHeartbeatLagHeights &&
+		verified.TimeMs-min(verified.TimeMs, heartbeat.GetBlockTimeMs()) > maxHeartbeatLagMs
+}
 
 func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Time) error {
 	d := s.dispatcher
@@ -18,13 +26,13 @@ func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Ti
 	}
 	s.heartbeatAt, s.heartbeatTimeMs = now, heartbeat.GetTimeMs()
 	s.heartbeatInterval = time.Duration(heartbeat.GetIntervalMs()) * time.Millisecond
-	switch verifiedHeight, _ := d.verifier.history.getProgress(); {
+	switch verified := d.verifier.history.getLatest(); {
 	case heartbeat.GetUnavailableReason() != "":
 		s.recordUnavailability(protocol.NewRefusal(protocol.RefusalUnavailable, "%s", heartbeat.GetUnavailableReason()), now)
-	case verifiedHeight > maxHeartbeatLag && heartbeat.GetHeight() < verifiedHeight-maxHeartbeatLag:
-		s.recordUnavailability(newBehindRefusal(heartbeat.GetHeight(), verifiedHeight), now)
+	case isBehind(heartbeat, verified):
+		s.recordUnavailability(newBehindRefusal(heartbeat.GetHeight(), verified.Height), now)
 	default:
-		s.recordDegradation(heartbeat, verifiedHeight, now)
+		s.recordDegradation(heartbeat, verified.Height, now)
 		s.recordAvailability(now)
 	}
 	s.endpoint.isProbed = false

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -20,23 +21,37 @@ const (
 // advice, so it can be earlier and less certain than replica.Availability.
 type healthMonitor struct {
 	mutex sync.Mutex
-	// laggingSince applies while certifiedHeight exceeds decidedHeight, the height of the latest receipts.
+	// decidedHeight is the height of the latest receipts.
 	certifiedHeight, decidedHeight uint64
-	laggingSince, warmAt           time.Duration
-	isStarted, isCutOff            bool
+	// undecided lists the certificates above decidedHeight, oldest first. The age of the first is the
+	// delay of receipts, because with short blocks the last is always recent.
+	undecided           []certificateArrival
+	warmAt              time.Duration
+	isStarted, isCutOff bool
+}
+
+type certificateArrival struct {
+	height    uint64
+	arrivedAt time.Duration
 }
 
 func (m *healthMonitor) recordDecision(height uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.decidedHeight = max(m.decidedHeight, height)
+	m.undecided = slices.DeleteFunc(m.undecided, func(arrival certificateArrival) bool { return arrival.height <= height })
 }
 
 func (m *healthMonitor) recordAvailability(now time.Duration, availability replica.Availability) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if availability.CertifiedHeight > m.certifiedHeight {
-		m.certifiedHeight, m.laggingSince = availability.CertifiedHeight, now
+	if availability.CertifiedHeight > max(m.certifiedHeight, m.decidedHeight) {
+		m.certifiedHeight = availability.CertifiedHeight
+		// Overdue arrivals are equivalent, so the list keeps only the last of them.
+		for len(m.undecided) > 1 && now-m.undecided[1].arrivedAt > maxReceiptDelay {
+			m.undecided = m.undecided[1:]
+		}
+		m.undecided = append(m.undecided, certificateArrival{m.certifiedHeight, now})
 	}
 	if !m.isStarted {
 		m.warmAt = now + warmUpDuration
@@ -55,7 +70,7 @@ func (m *healthMonitor) computeHealth(now time.Duration) nodeinfo.Health {
 		health.DegradedReason, health.IsForwardingUncertain = "node has just started or caught up", true
 	case m.isCutOff:
 		health.DegradedReason, health.IsForwardingUncertain = "a block is overdue, and most validators are silent", true
-	case m.certifiedHeight > m.decidedHeight && now-m.laggingSince > maxReceiptDelay:
+	case len(m.undecided) > 0 && now-m.undecided[0].arrivedAt > maxReceiptDelay:
 		health.DegradedReason = "node has not executed a block that is already certified"
 	}
 	return health

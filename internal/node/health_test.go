@@ -37,3 +37,17 @@ func TestHealthIsDegradedAfterAStartBehindACertificateAndWhenCutOff(t *testing.T
 	monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: 7})
 	requireHealth("^$", false)
 }
+
+func TestHealthIsDegradedBehindShortBlocks(t *testing.T) {
+	const blockInterval = 90 * time.Millisecond
+	for lag, isDegraded := range map[uint64]bool{1: false, 2: false, 3: true, 50: true} {
+		monitor, now := &healthMonitor{isStarted: true}, time.Minute
+		for height := uint64(1); height <= 100; height++ {
+			monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: height})
+			monitor.recordDecision(height - min(height, lag))
+			now += blockInterval
+		}
+		require.Equal(t, isDegraded, monitor.computeHealth(now).DegradedReason != "", "lag %d", lag)
+		require.LessOrEqual(t, len(monitor.undecided), 4)
+	}
+}

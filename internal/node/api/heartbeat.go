@@ -33,9 +33,10 @@ func (s *service) GetHeartbeat(ctx context.Context, request *nerovav1.GetHeartbe
 func (s *service) buildHeartbeat() *nerovav1.Heartbeat {
 	health := s.backend.GetHealth()
 	interval := time.Duration(s.heartbeatRecipientCount.Load()) * time.Second / maxHeartbeatsPerSecond
+	blockTimeMs := s.backend.GetLastHeader().Header.TimeMs
 	return &nerovav1.Heartbeat{
-		GenesisHash: s.genesisHash, Height: health.Height,
-		TimeMs:            max(s.backend.GetLastHeader().Header.TimeMs, uint64(time.Now().UnixMilli())),
+		GenesisHash: s.genesisHash, Height: health.Height, BlockTimeMs: blockTimeMs,
+		TimeMs:            max(blockTimeMs, uint64(time.Now().UnixMilli())),
 		IntervalMs:        uint32(max(s.limits.HeartbeatInterval, min(interval, maxHeartbeatInterval)).Milliseconds()),
 		UnavailableReason: health.UnavailableReason, DegradedReason: health.DegradedReason, IsForwardingUncertain: health.IsForwardingUncertain,
 	}

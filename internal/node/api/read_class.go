@@ -10,13 +10,13 @@ const (
 	bulkReads readClass = iota
 	// paymentReads precede a payment or decide its outcome.
 	paymentReads
-	// liveReads stream the last maxLiveBlockLag blocks.
+	// liveReads stream the blocks of the last maxLiveLagMs.
 	liveReads
 	readClassCount
 )
 
-// maxLiveBlockLag lets a subscriber that was interrupted for about a minute catch up in liveReads.
-const maxLiveBlockLag = 64
+// maxLiveLagMs lets a subscriber that was interrupted for about a minute catch up in liveReads.
+const maxLiveLagMs = 64_000
 
 // readShare is one client's use of a readClass. Each class has its own page slots, because a page holds one while it waits.
 type readShare struct {
@@ -47,7 +47,8 @@ func (l *cpuLimiters) newReadShares(pageSlotCount int) (shares [readClassCount]r
 
 // selectBlockClass returns the class in which a stream reads the block at height.
 func (s *service) selectBlockClass(height uint64) readClass {
-	if s.backend.GetLastHeader().Header.Height < height+maxLiveBlockLag {
+	header, system := s.backend.GetHead()
+	if header.Height <= height+maxLiveLagMs/system.Parameters.BlockIntervalMs {
 		return liveReads
 	}
 	return bulkReads

@@ -525,8 +525,10 @@ type Heartbeat struct {
 	// With degraded_reason: pending transactions may not reach a proposer, so send them to
 	// another node too. Otherwise it is enough to await their IDs there.
 	IsForwardingUncertain bool `protobuf:"varint,7,opt,name=is_forwarding_uncertain,json=isForwardingUncertain,proto3" json:"is_forwarding_uncertain,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The time of the node's last committed block, in Unix milliseconds. It is 0 before release 6.
+	BlockTimeMs   uint64 `protobuf:"varint,8,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -606,6 +608,13 @@ func (x *Heartbeat) GetIsForwardingUncertain() bool {
 		return x.IsForwardingUncertain
 	}
 	return false
+}
+
+func (x *Heartbeat) GetBlockTimeMs() uint64 {
+	if x != nil {
+		return x.BlockTimeMs
+	}
+	return 0
 }
 
 type GetHeartbeatRequest struct {
@@ -1079,7 +1088,7 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x11max_block_time_ms\x18\x03 \x01(\x04R\x0emaxBlockTimeMs\"u\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x01(\v2\x13.nerova.v1.OutcomesR\boutcomes\x122\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\x90\x02\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\xb4\x02\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12-\n" +
@@ -1088,7 +1097,8 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\vinterval_ms\x18\x05 \x01(\rR\n" +
 	"intervalMs\x12'\n" +
 	"\x0fdegraded_reason\x18\x06 \x01(\tR\x0edegradedReason\x126\n" +
-	"\x17is_forwarding_uncertain\x18\a \x01(\bR\x15isForwardingUncertain\"0\n" +
+	"\x17is_forwarding_uncertain\x18\a \x01(\bR\x15isForwardingUncertain\x12\"\n" +
+	"\rblock_time_ms\x18\b \x01(\x04R\vblockTimeMs\"0\n" +
 	"\x13GetHeartbeatRequest\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"J\n" +
 	"\x14GetHeartbeatResponse\x122\n" +
