@@ -8,40 +8,58 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Payload is the transactions of a block: the concatenation of decoded segments
-// without the excluded positions. It is immutable, so workers may read it.
-type Payload struct {
-	segments []*segment
-	excluded wire.Bitmap
+// Part is a run of transactions that a DataPlane has delivered as a unit.
+type Part struct {
+	Transactions protocol.Transactions
+	// InvalidIndexes holds the wrongly signed Transactions in ascending order, if they have been verified.
+	InvalidIndexes []int
+	// Err is why the part could not be decoded.
+	Err error
 }
 
-// newValidPayload excludes the wrongly signed transactions of verified segments.
-func newValidPayload(segments []*segment) Payload {
-	payload := Payload{segments: segments}
-	for _, position := range listInvalidPositions(segments) {
-		payload.excluded.Add(position)
+// Payload is the transactions of a block: the concatenation of the parts that
+// contents names, without its excluded positions. It is immutable, so workers may read it.
+type Payload struct {
+	contents wire.Contents
+	parts    []Part
+}
+
+// NewPayload returns the payload of contents, which names parts in this order.
+func NewPayload(contents wire.Contents, parts []Part) Payload {
+	return Payload{contents: contents, parts: parts}
+}
+
+// GetContents returns what a proposal of the payload names.
+func (p Payload) GetContents() wire.Contents { return p.contents }
+
+// ExcludeInvalidSignatures returns p without the wrongly signed transactions of its verified parts.
+func (p Payload) ExcludeInvalidSignatures() Payload {
+	p.contents.Excluded = slices.Clone(p.contents.Excluded)
+	for _, position := range p.listInvalidPositions() {
+		p.contents.Excluded.Add(position)
 	}
-	return payload
+	return p
 }
 
 // ExcludeTransactions returns p without the transactions that isExcluded selects. blockIndex counts the transactions of p.
 func (p Payload) ExcludeTransactions(isExcluded func(blockIndex int, transaction *protocol.Transaction) bool) Payload {
-	subset, blockIndex := Payload{segments: p.segments, excluded: slices.Clone(p.excluded)}, 0
-	for position, transaction := range selectTransactions(p.segments, nil) {
-		if p.excluded.Contains(position) {
+	excluded, blockIndex := slices.Clone(p.contents.Excluded), 0
+	for position, transaction := range p.selectTransactions(nil) {
+		if p.contents.Excluded.Contains(position) {
 			continue
 		}
 		if isExcluded(blockIndex, transaction) {
-			subset.excluded.Add(position)
+			excluded.Add(position)
 		}
 		blockIndex++
 	}
-	return subset
+	p.contents.Excluded = excluded
+	return p
 }
 
-// excludeRepeatedIDs keeps the first of several validly signed copies of a transaction.
-func (p Payload) excludeRepeatedIDs() Payload {
-	isSeen := map[protocol.TransactionID]bool{}
+// ExcludeRepeatedIDs keeps the first of several copies of a transaction. It follows ExcludeInvalidSignatures.
+func (p Payload) ExcludeRepeatedIDs() Payload {
+	isSeen := make(map[protocol.TransactionID]bool, p.CountTransactions())
 	return p.ExcludeTransactions(func(_ int, transaction *protocol.Transaction) bool {
 		isRepeated := isSeen[transaction.ID()]
 		isSeen[transaction.ID()] = true
@@ -51,51 +69,49 @@ func (p Payload) excludeRepeatedIDs() Payload {
 
 // CountTransactions includes the excluded ones.
 func (p Payload) CountTransactions() (count int) {
-	for _, part := range p.segments {
-		count += len(part.transactions)
+	for _, part := range p.parts {
+		count += len(part.Transactions)
 	}
 	return count
 }
 
 // AssembleTransactions returns the transactions, or why no valid block holds them.
 func (p Payload) AssembleTransactions() (protocol.Transactions, error) {
-	for _, part := range p.segments {
-		if part.err != nil {
-			return nil, part.err
+	for _, part := range p.parts {
+		if part.Err != nil {
+			return nil, part.Err
 		}
 	}
-	for _, position := range listInvalidPositions(p.segments) {
-		if !p.excluded.Contains(position) {
+	for _, position := range p.listInvalidPositions() {
+		if !p.contents.Excluded.Contains(position) {
 			return nil, fmt.Errorf("transaction at position %d has an invalid signature", position)
 		}
 	}
-	transactions := selectTransactions(p.segments, p.excluded)
+	transactions := p.selectTransactions(p.contents.Excluded)
 	if len(transactions) > protocol.MaxBlockTransactions || transactions.ComputeSize() > protocol.MaxPayloadSize {
 		return nil, fmt.Errorf("payload of %d transactions exceeds the block limits", len(transactions))
 	}
 	return transactions, nil
 }
 
-// listInvalidPositions returns the positions of wrongly signed transactions in the concatenation of segments.
-func listInvalidPositions(segments []*segment) []int {
+// listInvalidPositions returns the positions of wrongly signed transactions in the concatenation of the parts.
+func (p Payload) listInvalidPositions() []int {
 	var positions []int
 	offset := 0
-	for _, part := range segments {
-		for _, index := range part.invalidIndexes {
+	for _, part := range p.parts {
+		for _, index := range part.InvalidIndexes {
 			positions = append(positions, offset+index)
 		}
-		offset += len(part.transactions)
+		offset += len(part.Transactions)
 	}
 	return positions
 }
 
-// selectTransactions concatenates segments without the excluded positions.
-func selectTransactions(segments []*segment, excluded wire.Bitmap) protocol.Transactions {
-	var selected protocol.Transactions
-	position := 0
-	for _, part := range segments {
-		selected = slices.Grow(selected, len(part.transactions))
-		for _, transaction := range part.transactions {
+// selectTransactions concatenates the parts without the excluded positions.
+func (p Payload) selectTransactions(excluded wire.Bitmap) protocol.Transactions {
+	selected, position := slices.Grow(protocol.Transactions(nil), p.CountTransactions()), 0
+	for _, part := range p.parts {
+		for _, transaction := range part.Transactions {
 			if !excluded.Contains(position) {
 				selected = append(selected, transaction)
 			}

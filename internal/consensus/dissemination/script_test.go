@@ -227,7 +227,7 @@ func TestAssemblerScripts(t *testing.T) {
 				}
 			},
 			"outline": func(a consensustest.Arguments) {
-				outline := wire.Outline{Height: 1, Segments: []protocol.Hash{segments[a.GetString("segment")].id}}
+				outline := wire.Outline{Height: 1, Contents: wire.Contents{Segments: []protocol.Hash{segments[a.GetString("segment")].id}}}
 				n.RecordEffects(assembler.HandleOutline(n.Now, n.GetPeer(a.GetString("from")), outline))
 			},
 			"proposal": func(a consensustest.Arguments) {
@@ -242,7 +242,7 @@ func TestAssemblerScripts(t *testing.T) {
 				}
 				n.RecordEffects(addProposal(n.Now, wire.Proposal{
 					Vote:   n.SignVote(a.GetString("from"), protocol.VoteProposal, 0, block.Hash),
-					Header: block.Header, Segments: segmentIDs,
+					Header: block.Header, Contents: wire.Contents{Segments: segmentIDs},
 				}))
 			},
 			"advance": func(a consensustest.Arguments) {

@@ -103,7 +103,7 @@ func (f *fixture) proposeBlock(block *chain.Executed) {
 	header := broadcast.SegmentHeader{Height: 1, ProposerIndex: 1, Relays: []uint16{2}, DataShardCount: 1}
 	id, shards, err := broadcast.EncodeSegment(f.Genesis, f.GetKey("v1"), header, broadcast.FormatPlain.EncodePayload(sigverify.AttachHints(block.Transactions...)))
 	require.NoError(f.T, err)
-	f.assembler.AddProposal(f.Now, wire.Proposal{Vote: f.SignVote("v1", protocol.VoteProposal, 0, block.Hash), Header: block.Header, Segments: []protocol.Hash{id}})
+	f.assembler.AddProposal(f.Now, wire.Proposal{Vote: f.SignVote("v1", protocol.VoteProposal, 0, block.Hash), Header: block.Header, Contents: wire.Contents{Segments: []protocol.Hash{id}}})
 	f.completeTasks(f.assembler.HandleShard(0, wire.Shard{Shard: shards[0]}))
 	f.completeTasks(f.assembler.AdvanceSegments(f.Now, false))
 	f.completeTasks(f.assembler.AdvanceProposals(f.Now, false))

@@ -125,7 +125,7 @@ func newEarlyOutline(isForNextProposer bool) func(*process, *host, wire.Message)
 		recipients := slices.DeleteFunc(s.listKeys(), func(key protocol.PublicKey) bool {
 			return (key == validators.At(nextIndex).PublicKey) != isForNextProposer
 		})
-		s.sendMessage(p, wire.Outline{Height: batch.Height, Segments: []protocol.Hash{{}}}, recipients)
+		s.sendMessage(p, wire.Outline{Height: batch.Height, Contents: wire.Contents{Segments: []protocol.Hash{{}}}}, recipients)
 		return true
 	}
 }

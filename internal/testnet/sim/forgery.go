@@ -49,10 +49,10 @@ func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ball
 		delay = p.getAttackStream().drawDuration(0, 100*time.Millisecond)
 		s.sendMessage(p, wire.Outline{
 			Height: header.Height, Round: ballot.Round, TimeMs: header.TimeMs, NextVersion: header.NextVersion,
-			TransactionCount: header.TransactionCount, Segments: segments,
+			TransactionCount: header.TransactionCount, Contents: wire.Contents{Segments: segments},
 		}, recipients)
 	}
-	proposal := wire.Proposal{Vote: p.forgeVote(ballot), Header: header, Segments: segments}
+	proposal := wire.Proposal{Vote: p.forgeVote(ballot), Header: header, Contents: wire.Contents{Segments: segments}}
 	p.scheduleEvent(delay, func() { s.sendMessage(p, proposal, recipients) })
 }
 

@@ -85,7 +85,7 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	r.builder.RecordOtherBlock()
 	id, shards := r.builder.PublishUnchecked(transactions)
 	r.perform(shards)
-	r.requestProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{id}})
+	r.requestProposal(wire.Proposal{Header: header, Contents: wire.Contents{Segments: []protocol.Hash{id}}})
 	r.logger.Info("injected a fault", "height", r.current.Height())
 	return header.ComputeHash()
 }
