@@ -20,6 +20,8 @@ type Entry struct {
 	Ballot protocol.Ballot
 	// Lock is set for a precommit.
 	Lock *protocol.Certificate
+	// Unlock is set for a prevote.
+	Unlock signer.Unlock
 	// Message is a wire.Vote or a wire.Proposal without its vote. It is nil if the ballot is only recorded.
 	Message wire.Message
 	// Signature is set by HandleReply.
@@ -122,6 +124,8 @@ func (q *Queue) TakeRequest(now time.Duration, validatorIndex uint16) (signer.Re
 			started.request.Ballots = append(started.request.Ballots, entry.Ballot)
 			if entry.Ballot.Type == protocol.VotePrecommit {
 				started.request.Lock = entry.Lock
+			} else if entry.Ballot.Type == protocol.VotePrevote {
+				started.request.Unlock = entry.Unlock
 			}
 		}
 		q.unanswered, q.waiting = &started, batch{}

@@ -14,6 +14,7 @@ var (
 	ErrConflict    = errors.New("ballot conflicts with a signed ballot")
 	ErrRegression  = errors.New("ballot precedes the last signed ballot")
 	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
+	ErrLocked      = errors.New("prevote contradicts the lock")
 )
 
 // ErrUnavailable means that a request or its reply was lost, so the request may or may not have been executed. The
@@ -40,6 +41,19 @@ type Request struct {
 	// gets its signature at ValidatorIndex. So the prevote that completes a certificate shares an fsync with the precommit.
 	Lock           *protocol.Certificate
 	ValidatorIndex uint16
+	// Unlock belongs to the prevote in Ballots.
+	Unlock Unlock
+
+	// Only a Shared signer reads the other fields.
+
+	// Sender is zero for a command, which only reads the State or marks the record as stale. A server sets its Node from the connection.
+	Sender Process
+	// Nonce must be the State's for a fence, ballots or a grant. Epoch must be the one that Sender holds, for a fence or ballots.
+	Nonce, Epoch uint64
+	// Grant, unless it is nil, makes Sender the holder of the next epoch. The request then changes nothing else.
+	Grant *Grant
+	// Note, unless it is empty, replaces the sender's entry in State.Nodes. The signer does not interpret it.
+	Note []byte
 }
 
 // Reply answers a Request.
@@ -59,6 +73,7 @@ type State struct {
 	IsUnconfirmedCopy bool
 	// WasOverridden stays true after Record.IsOverridden has ended.
 	WasOverridden bool
+	Sharing
 }
 
 // ChangesFence reports whether the request sets the fence or the stale flag.
@@ -109,6 +124,9 @@ func (s *Signer) Execute(request Request) (Reply, error) {
 		if !slices.Contains(record.Ballots, ballot) {
 			updated, err := record.withBallot(ballot, lock)
 			if err != nil {
+				return Reply{}, err
+			}
+			if err := record.checkLock(ballot, request.Unlock); err != nil {
 				return Reply{}, err
 			}
 			record, isChanged = updated, true
