@@ -23,8 +23,10 @@ const (
 	ActionSetIssuer        ActionKind = 8
 	// ActionAuthorizeBurn needs protocol version 5.
 	ActionAuthorizeBurn ActionKind = 9
-	// ActionSetPaymentRetention needs protocol version 6.
+	// The following kinds need protocol version 6.
 	ActionSetPaymentRetention ActionKind = 10
+	ActionSetRegion           ActionKind = 11
+	ActionSetPreferredRegions ActionKind = 12
 )
 
 // getFirstVersion returns the protocol version that introduced the kind.
@@ -69,6 +71,10 @@ func readAction(r *codec.Reader) Action {
 		return ReadAuthorizeBurn(r)
 	case ActionSetPaymentRetention:
 		return SetPaymentRetention{RetentionMs: r.Uint64()}
+	case ActionSetRegion:
+		return SetRegion{PublicKey: ReadPublicKey(r), Region: string(r.ShortBytes())}
+	case ActionSetPreferredRegions:
+		return SetPreferredRegions{Regions: readNames(r, MaxPreferredRegions)}
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil
@@ -107,8 +113,8 @@ func (a SetPower) EncodeTo(w *codec.Writer) {
 	w.Uint64(a.Power)
 }
 
-// RotateKey replaces the key of a validator, which keeps its index, power and
-// operator. The old key's signal, proposals and approvals are discarded.
+// RotateKey replaces the key of a validator, which keeps its index, power,
+// operator and region. The old key's signal, proposals and approvals are discarded.
 type RotateKey struct {
 	OldKey PublicKey `json:"old_key"`
 	NewKey PublicKey `json:"new_key"`

@@ -22,9 +22,11 @@ type Ranking struct {
 	ranked     []int
 	unranked   []int
 	suspended  []int
+	// tiers, unless nil, has a number for each validator. A rank is drawn from the lowest tier that remains.
+	tiers []int
 }
 
-// NewRanking returns the ranking of height and round. suspended holds validator indexes.
+// NewRanking returns the ranking of height and round without regard to regions or the standby. suspended holds validator indexes.
 func (Schedule) NewRanking(validators *protocol.ValidatorSet, height uint64, round uint32, suspended ...int) *Ranking {
 	var w codec.Writer
 	validators.Hash().EncodeTo(&w)
@@ -82,6 +84,10 @@ func (r *Ranking) IsWithinFirst(liveCount, validatorIndex int, isLive func(valid
 
 func (r *Ranking) drawNextRank() {
 	eligible := r.unranked
+	if r.tiers != nil {
+		lowest := r.tiers[slices.MinFunc(eligible, func(a, b int) int { return r.tiers[a] - r.tiers[b] })]
+		eligible = slices.DeleteFunc(slices.Clone(eligible), func(index int) bool { return r.tiers[index] != lowest })
+	}
 	if len(r.ranked) > 0 {
 		previous := r.validators.At(r.ranked[len(r.ranked)-1]).Operator
 		others := slices.DeleteFunc(slices.Clone(eligible), func(index int) bool { return r.validators.At(index).Operator == previous })

@@ -15,6 +15,10 @@ type Schedule struct {
 	// LeaderlessPeriod is the length of a cycle of rounds, of which the last has no proposer.
 	LeaderlessPeriod uint32          `json:"leaderless_period"`
 	Suspension       SuspensionRules `json:"suspension,omitzero"`
+	// HasStandby makes rankings follow the preferred regions, and ranks a round's proposers by their independence from the previous round's.
+	HasStandby bool `json:"has_standby,omitzero"`
+	// WholeSetPeriod needs HasStandby. A height that is a multiple of it ignores the preferred regions, which bounds their censorship.
+	WholeSetPeriod uint64 `json:"whole_set_period,omitzero"`
 }
 
 // IsLeaderless reports whether round has no proposer. In such a round each
@@ -48,12 +52,13 @@ func (s Schedule) ComputeSample() string {
 			record.Suspensions = append(record.Suspensions, Suspension{Proposer: member.PublicKey, StartHeight: uint64(index % 3), EndHeight: uint64(index / 2)})
 		}
 	}
+	regions := protocol.Regions{Names: []string{"a", "b", "c", "a", "b", "b", "", "d"}, Preferred: []string{"a", "c", "b"}}
 	var rankings [][]int
 	for _, height := range []uint64{1, 1 << 40} {
 		for round := range uint32(roundCount) {
 			var ranking []int
 			if !s.IsLeaderless(round) {
-				ranking = slices.Collect(s.NewRanking(validators, height, round, record.ListSuspended(validators, height)...).All)
+				ranking = slices.Collect(s.RankProposers(Membership{Validators: validators, Regions: regions}, record, height, round).All)
 			}
 			rankings = append(rankings, ranking)
 		}

@@ -26,6 +26,8 @@ type Document struct {
 	// PaymentRetentionMs needs protocol version 6. It is 0 for protocol.DefaultPaymentRetentionMs.
 	PaymentRetentionMs uint64      `json:"payment_retention_ms,omitzero"`
 	Validators         []Validator `json:"validators"`
+	// PreferredRegions needs protocol version 6. It lists the regions that propose, best first.
+	PreferredRegions []string `json:"preferred_regions,omitempty"`
 	// Assets is indexed by protocol.AssetID.
 	Assets    []Asset       `json:"assets"`
 	StateRoot protocol.Hash `json:"state_root"`
@@ -34,6 +36,8 @@ type Document struct {
 // Validator is an initial validator.
 type Validator struct {
 	protocol.Validator
+	// Region needs protocol version 6.
+	Region string `json:"region,omitempty"`
 	// PeerAddress is its host:port. It is a hint that no hash covers.
 	PeerAddress string `json:"peer_address,omitempty"`
 }
@@ -91,10 +95,29 @@ func (d *Document) buildSystem() (*rules.System, error) {
 	if err != nil {
 		return nil, err
 	}
+	regions, err := d.buildRegions()
+	if err != nil {
+		return nil, err
+	}
 	return &rules.System{
 		Version: d.Version, RulesDigest: d.Digest, Validators: validators, NextValidators: validators,
-		Parameters: d.Parameters, Assets: assets, PaymentPolicy: policy,
+		Parameters: d.Parameters, Assets: assets, PaymentPolicy: policy, Regions: rules.RegionState{Current: regions, Next: regions},
 	}, nil
+}
+
+func (d *Document) buildRegions() (protocol.Regions, error) {
+	names := make([]string, len(d.Validators))
+	for index, validator := range d.Validators {
+		if err := protocol.ValidateRegionName(validator.Region); err != nil {
+			return protocol.Regions{}, fmt.Errorf("validator %d: %w", index, err)
+		}
+		names[index] = validator.Region
+	}
+	regions := protocol.NewRegions(names, d.PreferredRegions)
+	if d.Version < rules.FirstRegionsVersion && !regions.Equal(protocol.Regions{}) {
+		return regions, fmt.Errorf("region and preferred_regions need protocol_version %d, which is %d", rules.FirstRegionsVersion, d.Version)
+	}
+	return regions, regions.ValidatePreferred()
 }
 
 func (d *Document) buildPaymentPolicy() (policy protocol.PaymentPolicy, _ error) {

@@ -163,9 +163,7 @@ func (c *Context) DeleteValue(keyIndex int) { c.accesses[keyIndex].after = c.ove
 
 // beginBlock advances the validator sets and closes expired proposals.
 func (c *Context) beginBlock() {
-	if c.parent.Validators.Hash() != c.parent.NextValidators.Hash() {
-		c.EditSystem().Validators = c.parent.NextValidators
-	}
+	c.advanceMembership()
 	isExpired := func(proposal *protocol.Proposal) bool { return c.IsTimeAfter(proposal.ExpiryMs) }
 	if slices.ContainsFunc(c.parent.Proposals, isExpired) {
 		system := c.EditSystem()

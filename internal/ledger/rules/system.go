@@ -20,6 +20,7 @@ type System struct {
 	// NextValidators certify the height after that. As the latest known set,
 	// they are the ones who signal, propose and approve.
 	NextValidators *protocol.ValidatorSet
+	Regions        RegionState
 	Parameters     protocol.Parameters
 	// Assets is indexed by protocol.AssetID.
 	Assets       []protocol.Asset

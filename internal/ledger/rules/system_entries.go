@@ -24,11 +24,15 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		Assets:         loader.loadAssets(),
 		Proposals:      loader.loadProposals(),
 		Proposers:      loadSingleValue(loader, protocol.KeyProposerRecord, election.ReadRecord),
+		Regions:        loadSingleValue(loader, protocol.KeyRegions, readRegionState),
 		PaymentPolicy:  loadSingleValue(loader, protocol.KeyPaymentPolicy, protocol.ReadPaymentPolicy),
 	}
 	system.GovernanceAccounts = loadSingleValue(loader, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts)
 	if loader.err == nil {
 		system.Signals = loader.loadSignals(system.NextValidators)
+	}
+	if loader.err == nil {
+		loader.err = system.checkRegions()
 	}
 	if loader.err != nil {
 		return nil, fmt.Errorf("load system state: %w", loader.err)
@@ -148,6 +152,9 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	}
 	if before.PaymentPolicy != after.PaymentPolicy {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyPaymentPolicy), after.PaymentPolicy)
+	}
+	if !before.Regions.isEqual(after.Regions) {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyRegions), after.Regions)
 	}
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)

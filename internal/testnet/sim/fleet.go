@@ -77,6 +77,8 @@ type FleetOptions struct {
 	CostFactor int
 	// NeedsHints gives every machine a processor for which transactions travel with signature hints.
 	NeedsHints bool
+	// RecordsRegions puts the regions into the ledger, and PrefersRegions also prefers the central ones. Both need protocol version 6.
+	RecordsRegions, PrefersRegions bool
 }
 
 // FleetResult holds the measurements of RunFleet. A missing receipt counts with the time until the end of the run.
@@ -128,10 +130,11 @@ func RunFleet(options FleetOptions) FleetResult {
 			validatorCount: len(powers), powers: powers, changedPowers: powers, blockInterval: options.BlockInterval, activationDelay: 5,
 			genesisVersion: slices.Min(options.Releases), targetVersion: slices.Min(options.Releases), minRelease: release.Number,
 			faultsEndAt: never, isScripted: true, taskDiscountPercent: options.TaskDiscountPercent, needsHints: options.NeedsHints,
+			regions: newFleetRegionPlan(options.RecordsRegions, options.PrefersRegions),
 		}),
 	}
 	for index, target := range f.hosts {
-		target.region, target.hardware = index%len(roundTripsMs), hardware{coreCount: 2, speedPercent: 60 + f.layout.IntN(41)}
+		target.hardware = hardware{coreCount: 2, speedPercent: 60 + f.layout.IntN(41)}
 		if index%37 == 0 {
 			target.speedPercent = 50
 		}

@@ -15,6 +15,7 @@ type plan struct {
 	// set change. A key with zero power is a follower.
 	powers, changedPowers []uint64
 	isWideArea            bool
+	regions               regionPlan
 	blockInterval         time.Duration
 	// maxClockError bounds the offset of a clock without a fault.
 	maxClockError time.Duration

@@ -30,6 +30,9 @@ func (s *simulation) addHost(keyIndex int) *host {
 	if s.plan.isWideArea {
 		added.region = r.IntN(len(roundTripsMs))
 	}
+	if regions := s.plan.regions.byKey; regions != nil {
+		added.region = regions[keyIndex%len(regions)]
+	}
 	if s.plan.hasMixedReleases {
 		added.build.release += r.IntN(release.Number - added.build.release + 1)
 	}
@@ -53,6 +56,7 @@ func (s *simulation) createGenesis() {
 		operator := fmt.Sprintf("operator-%d-%d", s.options.Seed, s.getStream("operator").IntN(min(60, 2*s.plan.validatorCount)))
 		document.AddValidator(validator.key.PublicKey(), s.plan.powers[index], operator, "")
 	}
+	s.recordRegions(document)
 	document.AddAsset(protocol.Asset{Code: "EUR", Scale: 2, Issuer: getAddress(0)}, protocol.Amount{})
 	document.AddAsset(protocol.Asset{Code: "USD", Scale: 2, Issuer: getAddress(issuerIndex)}, protocol.Amount{})
 	balances := []genesis.Balance{{Address: getAddress(sharedAccountIndex), Asset: restrictedAsset, Amount: protocol.NewAmount(openingBalance)}}

@@ -180,9 +180,7 @@ func (s *simulation) proposeSetChange() {
 			actions = append(actions, protocol.SetPower{PublicKey: key, Power: power})
 		}
 	}
-	proposal := s.signOperation(protocol.Propose{Actions: actions}, longValidity, s.hosts[0].key)
-	s.submitTransaction(proposal)
-	s.approveWhenOpen(proposal.ID())
+	s.enactActions(actions...)
 }
 
 func (s *simulation) approveWhenOpen(id protocol.TransactionID) {

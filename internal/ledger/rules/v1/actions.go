@@ -12,8 +12,13 @@ import (
 type draft struct {
 	config     rules.Config
 	validators []protocol.Validator
-	assets     []protocol.Asset
-	parameters protocol.Parameters
+	// regionNames has an element for each of validators.
+	regionNames      []string
+	preferredRegions []string
+	// hasNewPreference means that an action has set preferredRegions.
+	hasNewPreference bool
+	assets           []protocol.Asset
+	parameters       protocol.Parameters
 	// retentionMs is 0 unless an action sets the retention of payment records.
 	retentionMs uint64
 }
@@ -23,6 +28,8 @@ type draft struct {
 // full set, or the whole set, with its actions in any order.
 func evaluateActions(config rules.Config, system *rules.System, actions []protocol.Action) (*draft, protocol.ResultCode) {
 	d := &draft{config: config, validators: system.NextValidators.Validators(), assets: slices.Clip(system.Assets), parameters: system.Parameters}
+	d.regionNames, d.preferredRegions = make([]string, len(d.validators)), system.Regions.Next.Preferred
+	copy(d.regionNames, system.Regions.Next.Names)
 	for _, action := range actions {
 		if code := d.applyAction(action); code != protocol.ResultSucceeded {
 			return nil, code
@@ -31,7 +38,15 @@ func evaluateActions(config rules.Config, system *rules.System, actions []protoc
 	if len(d.validators) == 0 || len(d.validators) > protocol.MaxValidators {
 		return nil, protocol.ResultInvalidValidatorSet
 	}
+	// An earlier preference does not keep the last validator of a region from leaving.
+	if d.hasNewPreference && d.buildRegions().ValidatePreferred() != nil {
+		return nil, protocol.ResultInvalidParameters
+	}
 	return d, protocol.ResultSucceeded
+}
+
+func (d *draft) buildRegions() protocol.Regions {
+	return protocol.NewRegions(d.regionNames, d.preferredRegions)
 }
 
 func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
@@ -59,6 +74,10 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 	case protocol.SetPaymentRetention:
 		d.retentionMs = action.RetentionMs
 		isValid, failure = protocol.ValidatePaymentRetention(action.RetentionMs) == nil, protocol.ResultInvalidParameters
+	case protocol.SetRegion:
+		isValid = d.setRegion(action)
+	case protocol.SetPreferredRegions:
+		isValid, d.preferredRegions, d.hasNewPreference = true, action.Regions, true
 	}
 	if !isValid {
 		return failure
@@ -72,7 +91,7 @@ func (d *draft) findValidatorIndex(key protocol.PublicKey) int {
 
 func (d *draft) addValidator(validator protocol.Validator) (isValid bool) {
 	isValid = d.findValidatorIndex(validator.PublicKey) < 0 && validator.Validate() == nil
-	d.validators = append(d.validators, validator)
+	d.validators, d.regionNames = append(d.validators, validator), append(d.regionNames, "")
 	return isValid
 }
 
@@ -81,7 +100,7 @@ func (d *draft) removeValidator(key protocol.PublicKey) (isValid bool) {
 	if index < 0 {
 		return false
 	}
-	d.validators = slices.Delete(d.validators, index, index+1)
+	d.validators, d.regionNames = slices.Delete(d.validators, index, index+1), slices.Delete(d.regionNames, index, index+1)
 	return true
 }
 
@@ -92,6 +111,15 @@ func (d *draft) updateValidator(key protocol.PublicKey, update func(*protocol.Va
 	}
 	update(&d.validators[index])
 	return d.validators[index].Validate() == nil
+}
+
+func (d *draft) setRegion(action protocol.SetRegion) (isValid bool) {
+	index := d.findValidatorIndex(action.PublicKey)
+	if index < 0 {
+		return false
+	}
+	d.regionNames[index] = action.Region
+	return protocol.ValidateRegionName(action.Region) == nil
 }
 
 func (d *draft) addAsset(asset protocol.Asset) (isValid bool) {
@@ -128,7 +156,7 @@ func enactActions(context *rules.Context, actions []protocol.Action) protocol.Re
 	if d.config.KeepsGovernanceAccounts {
 		updateGovernanceAccounts(context, actions)
 	}
-	system.Assets, system.Parameters = d.assets, d.parameters
+	system.Assets, system.Parameters, system.Regions.Next = d.assets, d.parameters, d.buildRegions()
 	if policy := &system.PaymentPolicy; d.retentionMs != 0 {
 		policy.MinCreatedMs = policy.ComputeWatermarkMs(context.ReadTimeMs())
 		policy.RetentionMs = d.retentionMs

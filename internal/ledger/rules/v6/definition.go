@@ -24,6 +24,7 @@ func Define() rules.Definition {
 		RetentionMs:        protocol.Range{Min: protocol.MinPaymentRetentionMs, Max: protocol.MaxPaymentRetentionMs},
 	}
 	addAccountFormats(&definition)
+	configureGovernance(&definition.Config)
 	restrictEarlierKeyedFormats(&definition)
 	definition.SetOperation(record.Prune{}.Format(), decodePrune)
 	v5.SetGovernanceFormats(&definition, 6, protocol.Format{Version: 6, Kind: protocol.KindPropose})
