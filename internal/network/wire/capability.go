@@ -30,6 +30,8 @@ const (
 	CapabilityCollectors transport.Capabilities = 1 << 9
 	// CapabilityFollowerStatus means that a follower reports whether it could sign as a validator.
 	CapabilityFollowerStatus transport.Capabilities = 1 << 10
+	// CapabilityHeartbeats means that a validator also uses collectors in a smaller set with short blocks, and then sends heartbeats.
+	CapabilityHeartbeats transport.Capabilities = 1 << 11
 )
 
 // baseCapabilities are those of release 4. The transport refuses earlier releases, so every correct peer offers them.
@@ -45,6 +47,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityLinkQueries:      5,
 	CapabilityCollectors:       5,
 	CapabilityFollowerStatus:   5,
+	CapabilityHeartbeats:       6,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -66,6 +69,7 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindComplaint:         CapabilityComplaints,
 	KindProposalIntent:    CapabilityComplaints,
 	KindBundle:            CapabilityCollectors,
+	KindHeartbeat:         CapabilityHeartbeats,
 
 	KindPackedForward: CapabilityPacking,
 	KindPackedShard:   CapabilityPacking,

@@ -26,6 +26,9 @@ const (
 	lastRelease4Kind     = 86
 )
 
+// release5Kinds are those that release 5 added.
+var release5Kinds = []wire.Kind{87, 88, 89, 90, 96, 97, 112, 120}
+
 func listKnownKinds() []wire.Kind {
 	var kinds []wire.Kind
 	for value := range math.MaxUint8 + 1 {
@@ -62,13 +65,16 @@ func TestMessagesMatchGoldenFile(t *testing.T) {
 }
 
 func TestEarlierReleasesGetOnlyTheKindsThatTheyKnow(t *testing.T) {
-	recipients := []protocol.PublicKey{{0}, {4}, {5}}
+	recipients := []protocol.PublicKey{{0}, {4}, {5}, {6}}
 	for _, kind := range listKnownKinds() {
-		expected := recipients
-		if kind > lastRelease4Kind {
-			expected = []protocol.PublicKey{{5}}
-		} else if kind > lastUnnegotiatedKind {
-			expected = []protocol.PublicKey{{4}, {5}}
+		expected := recipients[3:]
+		switch {
+		case kind <= lastUnnegotiatedKind:
+			expected = recipients
+		case kind <= lastRelease4Kind:
+			expected = recipients[1:]
+		case slices.Contains(release5Kinds, kind):
+			expected = recipients[2:]
 		}
 		assert.Equal(t, expected, wire.SelectRecipients(kind, recipients, sessionsByRelease{}), "kind %d", kind)
 	}

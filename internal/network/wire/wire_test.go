@@ -72,6 +72,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		},
 		wire.Hello{Nonce: 1},
 		wire.FollowerStatus{CanSign: true},
+		wire.Heartbeat{Height: 7, AcknowledgedHeight: 8},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},
 		wire.Status{Height: 1, EarliestHeight: 2, ProposeFrom: 3, ProposeUntil: 4, Release: 5, Versions: []protocol.VersionDigest{{Version: 1}}},
