@@ -16,39 +16,27 @@ type progress struct {
 // CancelObsolete cancels, once for each height, round and certificate, the unsent messages
 // that their recipients no longer need. They would delay the next block and fail its round too.
 func (a *Assembler) CancelObsolete() effect.List {
-	reached := progress{height: a.store.current.view.Height(), round: a.state.Round(), certificate: a.state.LeadingCertificate()}
+	reached := progress{height: a.view.Height(), round: a.state.Round(), certificate: a.state.LeadingCertificate()}
 	if reached == a.canceledAt {
 		return nil
 	}
 	a.canceledAt = reached
-	return effect.List{effect.Cancel{IsObsolete: a.isObsolete}}
+	return effect.List{effect.Cancel{IsObsolete: a.IsObsolete}}
 }
 
-// isObsolete affects only speed: a validator that lacks a canceled message pulls the segment or downloads the block.
-func (a *Assembler) isObsolete(recipient protocol.PublicKey, subject wire.Subject) bool {
-	view := a.store.current.view
-	index, isValidator := view.Validators().FindIndex(recipient)
+// IsObsolete affects only speed: a validator that lacks a canceled message pulls its contents or downloads the block.
+// The rules for the subjects of other heights are here, because their DataPlane may have been replaced.
+func (a *Assembler) IsObsolete(recipient protocol.PublicKey, subject wire.Subject) bool {
+	height := a.view.Height()
 	switch {
 	case subject.Kind == wire.KindForward:
-		return subject.Height != FollowerHeight && subject.Height < view.Height()
-	case subject.Height+1 == view.Height():
+		return subject.Height != FollowerHeight && subject.Height < height
+	case subject.Height == height || (subject.Kind != wire.KindShard && subject.Kind != wire.KindBody):
+		return a.plane.IsObsolete(recipient, subject)
+	case subject.Height+1 == height:
 		// The rest of the head's shards is less than the block that a late validator would download.
-		return isValidator && view.HasVotedAtParent(index)
-	case subject.Height != view.Height():
-		return subject.Height < view.Height()
-	case subject.Kind != wire.KindShard || !isValidator:
-		return false
+		index, isValidator := a.view.Validators().FindIndex(recipient)
+		return isValidator && a.view.HasVotedAtParent(index)
 	}
-	return !a.isShardNeeded(index, subject)
-}
-
-// isShardNeeded takes a shard of the current height.
-func (a *Assembler) isShardNeeded(recipientIndex int, subject wire.Subject) bool {
-	round := a.state.Round()
-	if certificate := a.state.LeadingCertificate(); certificate != nil {
-		prevoted, found := a.state.FindVote(recipientIndex, certificate.Ballot().Round, protocol.VotePrevote)
-		return !found || prevoted != certificate.Ballot().BlockHash
-	}
-	// A proposer that gets another round proposes its earlier segments again.
-	return subject.Round == round || a.proposers.IsAccepted(a.store.current.view, round, subject.ProposerIndex)
+	return subject.Height < height
 }

@@ -1,37 +1,24 @@
-// Package dissemination moves transactions from the node that admitted them into a
-// block at every validator. A Forwarder sends them to the next proposer. That
-// node's Builder collects them and streams them as erasure-coded segments. Each
-// validator's Assembler verifies the segments and joins them into the proposed block.
+// Package dissemination holds what does not depend on how transactions travel. A DataPlane
+// delivers them to every validator. The Assembler plans this node's blocks, and joins what the
+// plane has delivered into the blocks that others propose. A FollowerLink carries a follower's transactions to a validator.
 package dissemination
 
 import (
 	"log/slog"
-	"time"
 
+	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 
-// Limits is the read-only part of *flowcontrol.Controller. Its results are in units.
-type Limits interface {
-	GetCapacity() int
-	GetBlockLimit(height uint64, streamingTime time.Duration) int
-	GetForwardLimit() int
-	GetFloodThreshold() int
-	GetVerificationWindow() int
-	IsOverloaded() bool
-	IsLinkLimited() bool
-	CanRequestCredit() bool
-}
-
-// Config holds the dependencies of the components of this package.
+// Config holds the dependencies of the components of this package, and of each DataPlane.
 type Config struct {
 	Key     *protocol.PrivateKey
 	Genesis protocol.Hash
 	// Chain is only read: for its rules, and for the transactions that it has executed.
 	Chain    *chain.Chain
+	Pool     *mempool.Pool
 	Verifier *sigverify.Verifier
-	Limits   Limits
 	Logger   *slog.Logger
 }

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
@@ -27,30 +29,58 @@ const (
 	maxInadmissibleUnits = 64
 )
 
-// AdvanceFollower replaces Advance on a follower. It hands pending transactions to one of the upstream peers.
-func (f *Forwarder) AdvanceFollower(now time.Duration, upstream []*peers.Peer) (effects effect.List) {
+// FollowerLink is both ends of the path of a follower's transactions: it sends this node's
+// while that is no validator, and adopts those of the followers that are connected to it.
+type FollowerLink struct {
+	config Config
+	pool   *mempool.Pool
+	height uint64
+	// format is that of the validators of height.
+	format    broadcast.Format
+	flushedAt time.Duration
+	// adoptingUnits holds each follower's transactions that are being verified.
+	adoptingUnits map[*peers.Peer]int
+	// inadmissibleUnits holds what each follower has used of maxInadmissibleUnits at this height.
+	inadmissibleUnits map[*peers.Peer]int
+}
+
+// NewFollowerLink returns the FollowerLink of config.Pool. BeginHeight must precede any other event.
+func NewFollowerLink(config Config) *FollowerLink {
+	return &FollowerLink{config: config, pool: config.Pool, adoptingUnits: map[*peers.Peer]int{}}
+}
+
+// BeginHeight queues again what a follower expected to be committed before the height of current.
+func (f *FollowerLink) BeginHeight(current *peers.View) {
+	if !current.IsValidator() {
+		f.pool.Requeue(0, f.height)
+	}
+	f.height, f.format, f.inadmissibleUnits = current.Height(), ChooseFormat(current), map[*peers.Peer]int{}
+}
+
+// Advance hands a follower's pending transactions to one of the upstream peers.
+func (f *FollowerLink) Advance(now time.Duration, upstream []*peers.Peer, status Status) (effects effect.List) {
 	if now >= f.flushedAt+followerInterval {
 		f.flushedAt = now
-		effects = f.flushUpstream(upstream)
+		effects = f.flushUpstream(upstream, status)
 	}
 	return append(effects, effect.Wake{At: f.flushedAt + followerInterval})
 }
 
-func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
+func (f *FollowerLink) flushUpstream(upstream []*peers.Peer, status Status) effect.List {
 	if len(upstream) == 0 {
 		return nil
 	}
-	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity(), f.config.Limits.IsOverloaded())
+	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, status.MaxBlockUnits, status.IsOverloaded)
 	if len(transactions) == 0 {
 		return nil
 	}
 	recipient := upstream[f.height/(followerRetryHeights+1)%uint64(len(upstream))]
-	return f.sendBatch(recipient, wire.Forward{Height: FollowerHeight, Transactions: transactions})
+	return SendForward(recipient, f.format, wire.Forward{Height: FollowerHeight, Transactions: transactions})
 }
 
 // AdoptTransactions takes over a follower's transactions under the admission policy, as if clients had
 // submitted them here. A validator forwards its own, so it cannot spend this node's share of a block.
-func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.HintedList, head *chain.Head, wallTimeMs uint64) effect.List {
+func (f *FollowerLink) AdoptTransactions(sender *peers.Peer, batch sigverify.HintedList, head *chain.Head, wallTimeMs uint64) effect.List {
 	if _, isValidator := head.System.Validators.FindIndex(sender.Key()); isValidator || f.adoptingUnits[sender] >= f.countAdoptableUnits() {
 		return nil
 	}
@@ -79,7 +109,7 @@ func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.Hinted
 
 // findCommitted extends task with a search of the block log for transactions, and passes the result to done. It searches
 // again if a height ends meanwhile: the search may have missed that block, which has already been removed from the pool.
-func (f *Forwarder) findCommitted(task effect.Run, transactions protocol.Transactions, done func(committedIndexes []int)) effect.List {
+func (f *FollowerLink) findCommitted(task effect.Run, transactions protocol.Transactions, done func(committedIndexes []int)) effect.List {
 	height := f.height
 	var committedIndexes []int
 	return effect.List{effect.Run{Name: task.Name, Work: func() (err error) {
@@ -97,13 +127,13 @@ func (f *Forwarder) findCommitted(task effect.Run, transactions protocol.Transac
 }
 
 // countAdoptableUnits leaves a quarter of the admission limit to this node's own clients.
-func (f *Forwarder) countAdoptableUnits() int {
+func (f *FollowerLink) countAdoptableUnits() int {
 	units, limit := f.pool.GetOccupancy()
 	return limit*3/4 - units
 }
 
 // addToPool drops what does not fit, which the follower sends again.
-func (f *Forwarder) addToPool(sender *peers.Peer, batch sigverify.HintedList, admissions []rules.Admission, rejectedIndexes []int) {
+func (f *FollowerLink) addToPool(sender *peers.Peer, batch sigverify.HintedList, admissions []rules.Admission, rejectedIndexes []int) {
 	slices.Sort(rejectedIndexes)
 	for index := range batch {
 		if _, isRejected := slices.BinarySearch(rejectedIndexes, index); isRejected {

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/consensus/consensustest"
-	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -36,11 +36,9 @@ func TestFormatIsSupportedByTheLeastCapableConnectedValidator(t *testing.T) {
 		for key := range sessions {
 			table.HandleSession(key, true)
 		}
-		require.Equal(t, expected, chooseFormat(view))
+		require.Equal(t, expected, ChooseFormat(view))
 
-		forwarder := NewForwarder(newConfig(n), table.Self(), mempool.New())
-		forwarder.BeginHeight(view)
-		sent := forwarder.packBatch(view.At(1), wire.Forward{Transactions: sigverify.AttachHints(n.SignTransfer(1))})
+		sent := SendForward(view.At(1), expected, wire.Forward{Transactions: sigverify.AttachHints(n.SignTransfer(1))})[0].(effect.Send).Message
 		require.True(t, capabilities.Contains(sent.Kind().Capability()))
 		received, err := wire.Decode(sent.Kind(), codec.Encode(sent))
 		require.NoError(t, err)

@@ -126,3 +126,11 @@ type Status struct {
 	// IsOverloaded reports a lasting backlog.
 	IsOverloaded bool
 }
+
+// PrefixExtended reports further verified transactions with which the child of Parent is expected to start.
+type PrefixExtended struct {
+	Parent  *chain.Head
+	Payload Payload
+	// IsFirst is set unless the transactions follow those of the previous report.
+	IsFirst bool
+}

@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/execution"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/segments"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
@@ -24,7 +25,8 @@ import (
 // anyProposer accepts every proposer.
 type anyProposer struct{}
 
-func (anyProposer) IsProposerChosen() bool { return true }
+func (anyProposer) IsProposerChosen() bool       { return true }
+func (anyProposer) CanStreamNextBlock(bool) bool { return true }
 
 func (anyProposer) ChooseProposer(*peers.View, uint32) *peers.Peer { return nil }
 func (anyProposer) IsAccepted(*peers.View, uint32, uint16) bool    { return true }
@@ -34,6 +36,7 @@ func (anyProposer) IsPlausible(*peers.View, uint32, uint16) bool   { return true
 type fixture struct {
 	*consensustest.Node
 	assembler *dissemination.Assembler
+	plane     *segments.Plane
 	pipeline  *execution.Pipeline
 	tracker   *Tracker
 }
@@ -41,10 +44,13 @@ type fixture struct {
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		f := &fixture{Node: n, pipeline: execution.NewPipeline(n.Chain, nil, n.Logger)}
-		f.assembler = dissemination.NewAssembler(dissemination.Config{Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Logger: n.Logger}, anyProposer{})
+		shared := dissemination.Config{Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Logger: n.Logger}
+		f.assembler = dissemination.NewAssembler(shared, anyProposer{})
+		f.plane = segments.NewPlane(segments.Config{Config: shared, Schedule: anyProposer{}, Assembler: f.assembler})
 		f.tracker = NewTracker(Config{Registry: n.Chain.Registry(), Blocks: f.pipeline, Proposals: f.assembler, Logger: n.Logger})
 		return consensustest.Component{Commands: f.listCommands(), DescribeValue: describeValue, BeginHeight: func() {
-			f.assembler.BeginHeight(n.Current, n.Next, n.Machine)
+			f.assembler.BeginHeight(n.Current, n.Machine, f.plane)
+			f.plane.BeginHeight(n.Now, dissemination.Height{Parent: n.Chain.Head(), Current: n.Current, Next: n.Next, State: n.Machine})
 			f.pipeline.BeginHeight(n.Chain.Head(), n.Machine)
 			f.tracker.BeginHeight(n.Chain.Head(), n.Current, n.Machine)
 		}}
@@ -104,8 +110,8 @@ func (f *fixture) proposeBlock(block *chain.Executed) {
 	id, shards, err := broadcast.EncodeSegment(f.Genesis, f.GetKey("v1"), header, broadcast.FormatPlain.EncodePayload(sigverify.AttachHints(block.Transactions...)))
 	require.NoError(f.T, err)
 	f.assembler.AddProposal(f.Now, wire.Proposal{Vote: f.SignVote("v1", protocol.VoteProposal, 0, block.Hash), Header: block.Header, Contents: wire.Contents{Segments: []protocol.Hash{id}}})
-	f.completeTasks(f.assembler.HandleShard(0, wire.Shard{Shard: shards[0]}))
-	f.completeTasks(f.assembler.AdvanceSegments(f.Now, false))
+	f.completeTasks(f.plane.HandleMessage(0, f.GetPeer("v2"), wire.Shard{Shard: shards[0]}))
+	f.completeTasks(f.plane.AdvanceReceiving(f.Now, false))
 	f.completeTasks(f.assembler.AdvanceProposals(f.Now, false))
 	f.pipeline.AddBlock(f.Now, block.Block())
 	f.completeTasks(f.pipeline.Advance(f.Now))

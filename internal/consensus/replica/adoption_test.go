@@ -15,7 +15,7 @@ func TestTransactionThatCommitsDuringItsAdoptionStaysOutOfThePool(t *testing.T) 
 	f := newFixture(t)
 	r := f.replica
 	batch := sigverify.HintedList{{Transaction: f.node.SignTransfer(1)}}
-	adoption := r.forwarder.AdoptTransactions(r.table.RegisterPeer(protocol.PublicKey{1}), batch, r.head, f.WallTimeMs())[0].(effect.Run)
+	adoption := r.followerLink.AdoptTransactions(r.table.RegisterPeer(protocol.PublicKey{1}), batch, r.head, f.WallTimeMs())[0].(effect.Run)
 	require.NoError(t, adoption.Work())
 
 	require.NoError(t, r.config.Pool.Add(batch[0].Transaction, nil))

@@ -19,7 +19,7 @@ const (
 	maxDeferredBulkSize = 64 << 20
 )
 
-// isEarly reports whether message must wait for a later height or round than the current ones.
+// isEarly reports whether a message of consensus must wait for a later height or round than the current ones.
 func isEarly(message wire.Message, height uint64, round uint32) bool {
 	isAhead := func(messageHeight uint64, messageRound uint32) bool {
 		return messageHeight > height || (messageHeight == height && messageRound > round)
@@ -38,12 +38,6 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 		return isAhead(message.Vote.Height, message.Vote.Round)
 	case wire.Outline:
 		return isAhead(message.Height, message.Round)
-	case wire.Shard:
-		isForNextBlock := message.Header.Height == height+1 && message.Header.Round == 0
-		return isAhead(message.Header.Height, message.Header.Round) && !isForNextBlock
-	case wire.Forward:
-		// A correct sender is at most two heights ahead of a proposer that it expects.
-		return message.Height == height+2
 	}
 	return false
 }

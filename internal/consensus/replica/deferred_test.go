@@ -9,8 +9,8 @@ import (
 
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/consensus/dissemination"
-	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/segments"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
@@ -23,18 +23,14 @@ func TestMessagesAreEarlyUntilAComponentCanTakeThem(t *testing.T) {
 	newVote := func(height uint64, round uint32) protocol.Vote {
 		return protocol.Vote{Ballot: protocol.Ballot{Height: height, Round: round}}
 	}
-	newShard := func(height uint64, round uint32) wire.Shard {
-		return wire.Shard{Shard: &broadcast.Shard{Header: broadcast.SegmentHeader{Height: height, Round: round}}}
-	}
 	for _, message := range []wire.Message{
 		wire.Vote{Vote: newVote(11, 0)}, wire.Proposal{Vote: newVote(10, 2)}, wire.Outline{Height: 11},
-		newShard(10, 2), newShard(11, 1), newShard(12, 0), wire.Forward{Height: 12},
 	} {
 		require.True(t, isEarly(message, height, round), "%+v", message)
 	}
 	for _, message := range []wire.Message{
 		wire.Vote{Vote: newVote(10, 9)}, wire.Proposal{Vote: newVote(9, 2)}, wire.Outline{Height: 10, Round: 1},
-		newShard(10, 1), newShard(11, 0), wire.Forward{Height: 11}, wire.Forward{Height: 13}, wire.Status{Height: 99},
+		wire.Status{Height: 99},
 	} {
 		require.False(t, isEarly(message, height, round), "%+v", message)
 	}
@@ -73,16 +69,14 @@ func TestShardsOfAWholeBlockAreDeferredBesideItsProposal(t *testing.T) {
 
 func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	n := consensustest.NewNode(t)
-	flow := flowcontrol.NewController()
-	shared := dissemination.Config{Key: n.GetKey("v0"), Limits: flow}
+	shared := dissemination.Config{Key: n.GetKey("v0")}
 	r := &Replica{environment: fixedClock{}, table: n.Table, deferred: newDeferredMessages(n.Table.ListPeers), assembler: dissemination.NewAssembler(shared, nil)}
-	r.builder = dissemination.NewBuilder(shared, r.assembler)
+	r.plane = segments.NewPlane(segments.Config{Config: shared, Assembler: r.assembler})
 	beginHeight := func() {
 		n.BeginHeight()
 		r.heightState = &heightState{current: n.Current, next: n.Next, machine: n.Machine}
-		flow.BeginHeight(n.Current)
-		r.assembler.BeginHeight(n.Current, n.Next, n.Machine)
-		r.builder.BeginHeight(n.Current, n.Next, n.Machine, 0)
+		r.assembler.BeginHeight(n.Current, n.Machine, r.plane)
+		r.plane.BeginHeight(0, dissemination.Height{Parent: n.Chain.Head(), Current: n.Current, Next: n.Next, State: n.Machine})
 		r.deferred.replayMessages(r.handleWhileRunning)
 	}
 	beginHeight()
@@ -95,10 +89,10 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	require.Zero(t, r.deferred.totalBulkSize)
 
 	beginHeight()
-	encoding := r.builder.Advance(0, 0, n.WallTimeMs())[0].(effect.Run)
+	encoding := r.plane.CloseBlock(0, 0, n.WallTimeMs())[0].(effect.Run)
 	require.NoError(t, encoding.Work())
 	encoding.Done(0)
-	require.Equal(t, effect.Prefetch{Transactions: protocol.Transactions{transaction}}, r.assembler.AdvanceSegments(0, false)[0])
+	require.Equal(t, effect.Prefetch{Transactions: protocol.Transactions{transaction}}, r.plane.AdvanceReceiving(0, false)[0])
 }
 
 // fixedClock is an Environment of which only Now may be called.

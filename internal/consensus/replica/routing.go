@@ -19,7 +19,7 @@ func (r *Replica) performRouting(effects effect.List) {
 			r.perform(r.table.SendStatus(e.Key))
 			r.perform(r.prober.HandleConnection(e.Key))
 			r.resendVotes(e.Key)
-			r.forwarder.HandleLoss(r.table.RegisterPeer(e.Key))
+			r.perform(r.plane.HandleLoss(r.now(), r.table.RegisterPeer(e.Key)))
 		default:
 			r.perform(effect.List{e})
 		}

@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus/execution"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/segments"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -52,7 +53,7 @@ func (r *Replica) proposeNewBlock() {
 	case r.now() < r.pacemaker.GetCutoff():
 		r.wakeAt(r.pacemaker.GetCutoff())
 	case release.Fault == "inactive-format":
-		pending := slices.DeleteFunc(r.builder.ListQueued(), func(transaction *protocol.Transaction) bool {
+		pending := slices.DeleteFunc(r.plane.(*segments.Plane).ListQueued(), func(transaction *protocol.Transaction) bool {
 			_, isCommitted, _ := r.config.Chain.Log().FindTransaction(transaction.ID())
 			return isCommitted
 		})
@@ -82,8 +83,8 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	}
 	header := empty.Header
 	header.TransactionCount, header.PayloadHash = uint32(len(transactions)), transactions.ComputeHash()
-	r.builder.RecordOtherBlock()
-	id, shards := r.builder.PublishUnchecked(transactions)
+	r.assembler.RecordOtherBlock()
+	id, shards := r.plane.(*segments.Plane).PublishUnchecked(transactions)
 	r.perform(shards)
 	r.requestProposal(wire.Proposal{Header: header, Contents: wire.Contents{Segments: []protocol.Hash{id}}})
 	r.logger.Info("injected a fault", "height", r.current.Height())

@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
@@ -24,7 +25,6 @@ import (
 type fixedLimits struct{}
 
 func (fixedLimits) GetFloodThreshold() int                  { return 3000 }
-func (fixedLimits) GetCapacity() int                        { return 3000 }
 func (fixedLimits) GetBlockLimit(uint64, time.Duration) int { return 3000 }
 func (fixedLimits) GetForwardLimit() int                    { return 10 }
 func (fixedLimits) GetVerificationWindow() int              { return math.MaxInt }
@@ -46,7 +46,8 @@ func (overloadedLimits) IsOverloaded() bool         { return true }
 // fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
 type fixedProposers struct{ isOutranked bool }
 
-func (fixedProposers) IsProposerChosen() bool { return true }
+func (fixedProposers) IsProposerChosen() bool       { return true }
+func (fixedProposers) CanStreamNextBlock(bool) bool { return true }
 
 func (fixedProposers) ChooseProposer(view *peers.View, _ uint32) *peers.Peer {
 	return view.At(view.Len() - 1)
@@ -60,8 +61,12 @@ func (fixedProposers) IsPlausible(_ *peers.View, _ uint32, index uint16) bool {
 	return index == 1 || index == 2
 }
 
-func newConfig(n *consensustest.Node) Config {
-	return Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Limits: fixedLimits{}, Logger: n.Logger}
+// newFixedPlane returns a Plane whose components have fixedLimits.
+func newFixedPlane(n *consensustest.Node, schedule Schedule) *Plane {
+	shared := dissemination.Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Chain: n.Chain, Pool: mempool.New(), Verifier: sigverify.New(), Logger: n.Logger}
+	p := NewPlane(Config{Config: shared, Schedule: schedule, Assembler: dissemination.NewAssembler(shared, schedule)})
+	p.forwarder.config.Limits, p.builder.config.Limits = fixedLimits{}, fixedLimits{}
+	return p
 }
 
 // buildBatch returns count valid transfers, unfunded ones from an empty account and, with the flag invalid, one with a wrong signature.
@@ -104,21 +109,21 @@ func describeValue(value any) string {
 		return fmt.Sprintf("height=%d", value.Height)
 	case wire.Outline:
 		return fmt.Sprintf("count=%d segments=%d excluded=%v", value.TransactionCount, len(value.Segments), slices.Collect(value.Excluded.All))
-	case Payload:
+	case dissemination.Payload:
 		transactions, err := value.AssembleTransactions()
 		return fmt.Sprintf("count=%d error=%v", len(transactions), err)
-	case Closed:
+	case dissemination.Closed:
 		return describeValue(value.Payload)
-	case ContentsKnown:
+	case dissemination.ContentsKnown:
 		return fmt.Sprintf("count=%d", len(value.Transactions))
-	case PrefixExtended:
+	case dissemination.PrefixExtended:
 		transactions, _ := value.Payload.AssembleTransactions()
 		return fmt.Sprintf("count=%d first=%t", len(transactions), value.IsFirst)
-	case OutlineReady:
+	case dissemination.OutlineReady:
 		return describeValue(value.Payload)
-	case Planned:
+	case dissemination.Planned:
 		return fmt.Sprintf("count=%d", len(value.Input.Transactions))
-	case Assembled:
+	case dissemination.Assembled:
 		return value.Block.Header.ComputeHash().String()
 	}
 	return ""
@@ -126,9 +131,12 @@ func describeValue(value any) string {
 
 func TestForwarderScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/forwarder", func(n *consensustest.Node) consensustest.Component {
-		pool := mempool.New()
-		f := NewForwarder(newConfig(n), n.Table.Self(), pool)
-		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { f.BeginHeight(n.Current) }, Commands: consensustest.Commands{
+		p := newFixedPlane(n, fixedProposers{})
+		f, pool, link := p.forwarder, p.config.Pool, dissemination.NewFollowerLink(p.config.Config)
+		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() {
+			f.BeginHeight(n.Current)
+			link.BeginHeight(n.Current)
+		}, Commands: consensustest.Commands{
 			"submit": func(a consensustest.Arguments) {
 				for _, entry := range buildBatch(n, a) {
 					require.NoError(n.T, pool.Add(entry.Transaction, entry.Hints))
@@ -146,15 +154,17 @@ func TestForwarderScripts(t *testing.T) {
 				}
 				n.RecordEffects(f.Advance(n.Now, cutoffs))
 			},
-			"advance-follower": func(consensustest.Arguments) { n.RecordEffects(f.AdvanceFollower(n.Now, n.Table.ListUpstreamPeers())) },
+			"advance-follower": func(consensustest.Arguments) {
+				n.RecordEffects(link.Advance(n.Now, n.Table.ListUpstreamPeers(), p.GetStatus()))
+			},
 			"credit": func(a consensustest.Arguments) {
 				f.HandleCredit(n.GetPeer(a.GetString("from")), wire.Credit{Height: a.GetHeight(), Count: uint32(a.GetInt("count"))})
 			},
 			"limit-link":    func(consensustest.Arguments) { f.config.Limits = linkLimits{} },
-			"empty-outline": func(consensustest.Arguments) { n.RecordEffects(f.HandleContents(n.Now, ContentsKnown{})) },
+			"empty-outline": func(consensustest.Arguments) { n.RecordEffects(f.HandleContents(n.Now, dissemination.ContentsKnown{})) },
 			"lose-messages": func(a consensustest.Arguments) { f.HandleLoss(n.GetPeer(a.GetString("to"))) },
 			"adopt": func(a consensustest.Arguments) {
-				n.RecordEffects(f.AdoptTransactions(n.GetPeer(a.GetString("from")), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
+				n.RecordEffects(link.AdoptTransactions(n.GetPeer(a.GetString("from")), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
 			},
 			"limit-admission": func(a consensustest.Arguments) { pool.SetAdmissionLimit(a.GetInt("units")) },
 			"pending":         func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
@@ -169,11 +179,12 @@ func TestForwarderScripts(t *testing.T) {
 
 func TestBuilderScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/builder", func(n *consensustest.Node) consensustest.Component {
-		assembler := NewAssembler(newConfig(n), fixedProposers{})
-		b := NewBuilder(newConfig(n), assembler)
-		var closed Closed
+		p := newFixedPlane(n, fixedProposers{})
+		b, receiver, assembler := p.builder, p.receiver, p.config.Assembler
+		var closed dissemination.Closed
 		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() {
-			assembler.BeginHeight(n.Current, n.Next, n.Machine)
+			assembler.BeginHeight(n.Current, n.Machine, p)
+			receiver.BeginHeight(n.Current, n.Next, n.Machine)
 			b.BeginHeight(n.Current, n.Next, n.Machine, n.Chain.Head().Header.TimeMs)
 		}, Commands: consensustest.Commands{
 			"forward": func(a consensustest.Arguments) {
@@ -185,16 +196,16 @@ func TestBuilderScripts(t *testing.T) {
 			"advance": func(consensustest.Arguments) {
 				effects := b.Advance(n.Now, time.Second, n.WallTimeMs())
 				if len(effects) > 0 {
-					closed, _ = effects[len(effects)-1].(Closed)
+					closed, _ = effects[len(effects)-1].(dissemination.Closed)
 				}
-				n.RecordEffects(append(effects, assembler.AdvanceSegments(n.Now, false)...))
+				n.RecordEffects(append(effects, receiver.AdvanceSegments(n.Now, false)...))
 			},
 			"pace": func(a consensustest.Arguments) {
-				n.Printf("%d units/s", assembler.SetUplinkRate(a.GetInt("bytes-per-second")))
+				n.Printf("%d units/s", receiver.SetUplinkRate(a.GetInt("bytes-per-second")))
 			},
 			"overload": func(consensustest.Arguments) { b.config.Limits = overloadedLimits{} },
 			"plan": func(consensustest.Arguments) {
-				n.RecordEffects(b.PlanBlock(n.Now, n.Chain.Head(), closed.Payload, closed.TimeMs, 1))
+				n.RecordEffects(assembler.PlanBlock(n.Now, n.Chain.Head(), closed.Payload, closed.TimeMs, 1))
 			},
 		}}
 	})
@@ -209,9 +220,10 @@ type proposedSegment struct {
 func TestAssemblerScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/assembler", func(n *consensustest.Node) consensustest.Component {
 		proposers := &fixedProposers{}
-		assembler, segments := NewAssembler(newConfig(n), proposers), map[string]proposedSegment{}
+		p := newFixedPlane(n, proposers)
+		assembler, receiver, segments := p.config.Assembler, p.receiver, map[string]proposedSegment{}
 		commands := consensustest.Commands{
-			"pace":             func(consensustest.Arguments) { assembler.SetUplinkRate(1 << 20) },
+			"pace":             func(consensustest.Arguments) { receiver.SetUplinkRate(1 << 20) },
 			"outrank-proposer": func(consensustest.Arguments) { proposers.isOutranked = true },
 			"segment": func(a consensustest.Arguments) {
 				proposer := a.GetString("proposer")
@@ -223,7 +235,7 @@ func TestAssemblerScripts(t *testing.T) {
 			},
 			"shards": func(a consensustest.Arguments) {
 				for _, index := range a.GetInts("indexes") {
-					n.RecordEffects(assembler.HandleShard(n.Now, wire.Shard{Shard: segments[a.GetString("segment")].shards[index]}))
+					n.RecordEffects(receiver.HandleShard(n.Now, wire.Shard{Shard: segments[a.GetString("segment")].shards[index]}))
 				}
 			},
 			"outline": func(a consensustest.Arguments) {
@@ -247,12 +259,12 @@ func TestAssemblerScripts(t *testing.T) {
 			},
 			"advance": func(a consensustest.Arguments) {
 				effects := assembler.AdvanceProposals(n.Now, a.HasKey("slow-link"))
-				n.RecordEffects(slices.Concat(effects, assembler.AdvanceOutline(false), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
+				n.RecordEffects(slices.Concat(effects, assembler.AdvanceOutline(n.Now, false), receiver.AdvanceSegments(n.Now, a.HasKey("executing"))))
 			},
 			"announce": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					n.BeginHeight()
-					n.RecordEffects(assembler.AnnounceArrival(uint64(a.GetInt("network-height"))))
+					n.RecordEffects(receiver.AnnounceArrival(uint64(a.GetInt("network-height"))))
 				}
 			},
 			// cancel lists the recipients for which a queued message is obsolete.
@@ -260,16 +272,19 @@ func TestAssemblerScripts(t *testing.T) {
 				kind := map[string]wire.Kind{"shard": wire.KindShard, "forward": wire.KindForward, "body": wire.KindBody}[a.GetString("kind")]
 				subject := wire.Subject{Kind: kind, Height: uint64(a.GetInt("height")), Round: uint32(a.GetInt("round")), ProposerIndex: n.GetIndex(cmp.Or(a.GetString("proposer"), "v1"))}
 				n.Printf("obsolete for %v", slices.DeleteFunc([]string{"v1", "v2", "v3"}, func(name string) bool {
-					return !assembler.isObsolete(n.GetKey(name).PublicKey(), subject)
+					return !assembler.IsObsolete(n.GetKey(name).PublicKey(), subject)
 				}))
 			},
 			"advance-cancel": func(consensustest.Arguments) { n.Printf("%d cancellations", len(assembler.CancelObsolete())) },
-			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(assembler.AdvancePrefix(n.Now, 0, n.Chain.Head())) },
+			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(receiver.AdvancePrefix(n.Now, 0, n.Chain.Head())) },
 			"pull-body":      func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
 			"body": func(a consensustest.Arguments) {
 				n.RecordEffects(assembler.HandleBody(wire.Body{Block: n.GetBlock(a.GetString("block")).Block()}))
 			},
 		}
-		return consensustest.Component{Commands: commands, DescribeValue: describeValue, BeginHeight: func() { assembler.BeginHeight(n.Current, n.Next, n.Machine) }}
+		return consensustest.Component{Commands: commands, DescribeValue: describeValue, BeginHeight: func() {
+			assembler.BeginHeight(n.Current, n.Machine, p)
+			receiver.BeginHeight(n.Current, n.Next, n.Machine)
+		}}
 	})
 }

@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"time"
@@ -50,7 +50,7 @@ func (b *linkBudget) computeUnitRate(validatorCount int) int {
 
 // SetUplinkRate takes the result of the environment's GetUplinkRate. It returns
 // the units per second that blocks can have on such links, or sendqueue.Unlimited.
-func (a *Assembler) SetUplinkRate(bytesPerSecond int) (unitsPerSecond int) {
-	a.store.link.bytesPerSecond = bytesPerSecond
-	return a.store.link.computeUnitRate(a.store.current.view.Len())
+func (r *Receiver) SetUplinkRate(bytesPerSecond int) (unitsPerSecond int) {
+	r.store.link.bytesPerSecond = bytesPerSecond
+	return r.store.link.computeUnitRate(r.store.current.view.Len())
 }

@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"slices"
@@ -16,7 +16,7 @@ import (
 const maxShardLag = 8
 
 // listShardRecipients returns the validators to which this node relays shard, in order.
-func (a *Assembler) listShardRecipients(view *peers.View, shard *broadcast.Shard) []protocol.PublicKey {
+func (r *Receiver) listShardRecipients(view *peers.View, shard *broadcast.Shard) []protocol.PublicKey {
 	recipients, headHeight := make([]protocol.PublicKey, 0, view.Len()), view.Self().Status().Height
 	for _, key := range view.OtherKeys() {
 		index, _ := view.Validators().FindIndex(key)
@@ -28,14 +28,14 @@ func (a *Assembler) listShardRecipients(view *peers.View, shard *broadcast.Shard
 			recipients = append(recipients, key)
 		}
 	}
-	if !a.store.link.isPaced() {
+	if !r.store.link.isPaced() {
 		return recipients
 	}
 	// In a common order, all shards would reach one downlink at once, and the last recipient would wait for whole bursts.
 	start := len(recipients) * int(shard.Index) / len(shard.Header.Relays)
 	recipients = slices.Concat(recipients[start:], recipients[:start])
 	// The next proposer's link also carries the forwarded batches. If it votes late, others take it for dead and propose too.
-	if nextProposer := a.proposers.ChooseProposer(view.PredictNext(), 0); nextProposer != nil {
+	if nextProposer := r.config.Schedule.ChooseProposer(view.PredictNext(), 0); nextProposer != nil {
 		if index := slices.Index(recipients, nextProposer.Key()); index > 0 {
 			recipients[0], recipients[index] = recipients[index], recipients[0]
 		}
@@ -45,15 +45,15 @@ func (a *Assembler) listShardRecipients(view *peers.View, shard *broadcast.Shard
 
 // AnnounceArrival follows BeginHeight. A validator that is near networkHeight but does
 // not vote sends its status, from which alone the relays learn that it needs shards.
-func (a *Assembler) AnnounceArrival(networkHeight uint64) effect.List {
-	view := a.store.current.view
+func (r *Receiver) AnnounceArrival(networkHeight uint64) effect.List {
+	view := r.store.current.view
 	headHeight := view.Height() - 1
 	switch {
 	case !view.IsValidator():
 	case view.HasVotedAtParent(view.SelfIndex()):
-		a.announcedHeight = max(headHeight, 1) - 1
-	case a.announcedHeight+maxShardLag-1 <= headHeight && networkHeight < headHeight+maxShardLag:
-		a.announcedHeight = headHeight
+		r.announcedHeight = max(headHeight, 1) - 1
+	case r.announcedHeight+maxShardLag-1 <= headHeight && networkHeight < headHeight+maxShardLag:
+		r.announcedHeight = headHeight
 		return effect.SendTo(view.Self().Status(), view.OtherKeys()...)
 	}
 	return nil

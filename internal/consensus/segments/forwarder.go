@@ -1,14 +1,14 @@
-package dissemination
+package segments
 
 import (
 	"math"
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -40,8 +40,8 @@ type sentBatch struct {
 // Forwarder sends this node's pending transactions to proposers, within its limit and their credit.
 type Forwarder struct {
 	config Config
-	self   *peers.Peer
 	pool   *mempool.Pool
+	self   *peers.Peer
 	height uint64
 	// format is that of the segments into which the batches will go.
 	format broadcast.Format
@@ -56,22 +56,17 @@ type Forwarder struct {
 	requeuedUnits int
 	// sentBatches is indexed by height.
 	sentBatches map[uint64][]sentBatch
-	// adoptingUnits holds each follower's transactions that are being verified.
-	adoptingUnits map[*peers.Peer]int
-	// inadmissibleUnits holds what each follower has used of maxInadmissibleUnits at this height.
-	inadmissibleUnits map[*peers.Peer]int
 }
 
-// NewForwarder returns the Forwarder of the transactions in pool.
-func NewForwarder(config Config, self *peers.Peer, pool *mempool.Pool) *Forwarder {
-	return &Forwarder{config: config, self: self, pool: pool, sentBatches: map[uint64][]sentBatch{}, adoptingUnits: map[*peers.Peer]int{}}
+// NewForwarder returns the Forwarder of the transactions in config.Pool.
+func NewForwarder(config Config) *Forwarder {
+	return &Forwarder{config: config, pool: config.Pool, sentBatches: map[uint64][]sentBatch{}}
 }
 
 // BeginHeight records that the height of current is being decided.
 func (f *Forwarder) BeginHeight(current *peers.View) {
-	f.height, f.format = current.Height(), chooseFormat(current)
+	f.self, f.height, f.format = current.Self(), current.Height(), dissemination.ChooseFormat(current)
 	f.backlogUnits, f.nextBacklogUnits, f.requeuedUnits = f.nextBacklogUnits, 0, 0
-	f.inadmissibleUnits = map[*peers.Peer]int{}
 }
 
 // FinishHeight queues again the pending transactions that were forwarded for the committed
@@ -90,20 +85,12 @@ func (f *Forwarder) FinishHeight(cutoffAt time.Duration) (leftBehindCount, omitt
 
 // HandleContents forwards again, at once, what the closed block of the current height
 // lacks. At its commit, the next proposer may have closed its own block already.
-func (f *Forwarder) HandleContents(now time.Duration, block ContentsKnown) effect.List {
+func (f *Forwarder) HandleContents(now time.Duration, block dissemination.ContentsKnown) effect.List {
 	if f.requeuedUnits = f.pool.RequeueOmitted(f.height, block.Transactions, block.TimeMs); f.requeuedUnits == 0 {
 		return nil
 	}
 	f.flushedAt = 0
 	return effect.WakeAt(now)
-}
-
-// FindTarget returns the proposer to which transactions for height are being forwarded, or nil.
-func (f *Forwarder) FindTarget(height uint64) *peers.Peer {
-	if f.target.Height != height {
-		return nil
-	}
-	return f.target.Proposer
 }
 
 // Advance sends pending transactions to the proposer of the first of cutoffs that
@@ -189,7 +176,10 @@ func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {
 		f.sentBatches[f.target.Height] = append(f.sentBatches[f.target.Height], sentBatch{
 			recipient: f.target.Proposer, units: units, arrivesAt: now + f.target.Proposer.RoundTrip()/2, isLast: message.IsLast,
 		})
-		return f.sendBatch(f.target.Proposer, message)
+		if f.target.Proposer == f.self {
+			return effect.SendTo(message, f.self.Key())
+		}
+		return dissemination.SendForward(f.target.Proposer, f.format, message)
 	}
 	return nil
 }
@@ -214,26 +204,6 @@ func (f *Forwarder) HandleCredit(sender *peers.Peer, credit wire.Credit) {
 	}
 }
 
-// sendBatch splits a message that is too large for the network. Its last part then holds the other fields.
-func (f *Forwarder) sendBatch(recipient *peers.Peer, message wire.Forward) (effects effect.List) {
-	if recipient == f.self {
-		return effect.SendTo(message, recipient.Key())
-	}
-	for parts := splitBySize(message.Transactions, broadcast.MaxSegmentSize); len(parts) > 1; parts = parts[1:] {
-		effects.Send(f.packBatch(recipient, wire.Forward{Height: message.Height, Transactions: parts[0]}), recipient.Key())
-		message.Transactions = parts[1]
-	}
-	effects.Send(f.packBatch(recipient, message), recipient.Key())
-	return effects
-}
-
-func (f *Forwarder) packBatch(recipient *peers.Peer, message wire.Forward) wire.Forward {
-	if recipient.Supports(wire.CapabilityPacking) {
-		message.Packed = max(f.format, broadcast.FormatPackedWithHints).EncodePayload(message.Transactions).Data
-	}
-	return message
-}
-
 // computeFlushTime returns the first time of the schedule that follows flushedAt.
 func computeFlushTime(flushedAt, deadline time.Duration) time.Duration {
 	switch remaining := deadline - finalForwardInterval - flushedAt; {
@@ -244,21 +214,4 @@ func computeFlushTime(flushedAt, deadline time.Duration) time.Duration {
 	default:
 		return flushedAt + (remaining-1)%forwardInterval + 1
 	}
-}
-
-// splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.
-func splitBySize(transactions sigverify.HintedList, maxSize int) []sigverify.HintedList {
-	var runs []sigverify.HintedList
-	start, size := 0, 4
-	for index, transaction := range transactions {
-		encodedSize := transaction.ComputeSize()
-		if size += encodedSize; size > maxSize {
-			runs = append(runs, transactions[start:index])
-			start, size = index, 4+encodedSize
-		}
-	}
-	if start < len(transactions) {
-		runs = append(runs, transactions[start:])
-	}
-	return runs
 }

@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -7,7 +7,8 @@ import (
 )
 
 // ListQueued returns the transactions of the current height that are in no segment yet.
-func (b *Builder) ListQueued() protocol.Transactions {
+func (p *Plane) ListQueued() protocol.Transactions {
+	b := p.builder
 	b.current.selectTransactions(protocol.MaxBlockTransactions, protocol.MaxBlockTransactions)
 	sendable, origins := b.current.takeSendable()
 	releaseUnverified(sendable, origins)
@@ -16,7 +17,8 @@ func (b *Builder) ListQueued() protocol.Transactions {
 }
 
 // PublishUnchecked disseminates transactions as one segment of round 0, and returns its ID.
-func (b *Builder) PublishUnchecked(transactions protocol.Transactions) (protocol.Hash, effect.List) {
+func (p *Plane) PublishUnchecked(transactions protocol.Transactions) (protocol.Hash, effect.List) {
+	b := p.builder
 	sent, effects := b.store.publishSegment(b.current.view.Height(), 0, sigverify.AttachHints(transactions...), false)
 	encoding := effects[0].(effect.Run)
 	if err := encoding.Work(); err != nil {

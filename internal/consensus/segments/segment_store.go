@@ -1,9 +1,10 @@
-package dissemination
+package segments
 
 import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
@@ -70,30 +71,30 @@ func (s *segmentSet) addSegment(added *segment) {
 
 // findPayload succeeds once all segments of contents are decoded and, if required,
 // verified.
-func (s *segmentSet) findPayload(contents wire.Contents, requiresVerification bool) (Payload, bool) {
-	var parts []Part
+func (s *segmentSet) findPayload(contents wire.Contents, requiresVerification bool) (dissemination.Payload, bool) {
+	var parts []dissemination.Part
 	for _, id := range contents.Segments {
 		held := s.byID[id]
 		if held == nil || held.decoding != effect.TaskDone || (requiresVerification && !held.isVerified) {
-			return Payload{}, false
+			return dissemination.Payload{}, false
 		}
 		parts = append(parts, held.getPart())
 	}
-	return NewPayload(contents, parts), true
+	return dissemination.NewPayload(contents, parts), true
 }
 
-func (s *segment) getPart() Part {
-	return Part{Transactions: s.transactions, InvalidIndexes: s.invalidIndexes, Err: s.err}
+func (s *segment) getPart() dissemination.Part {
+	return dissemination.Part{Transactions: s.transactions, InvalidIndexes: s.invalidIndexes, Err: s.err}
 }
 
 // newValidPayload excludes the wrongly signed transactions of verified segments.
-func newValidPayload(segments []*segment) Payload {
+func newValidPayload(segments []*segment) dissemination.Payload {
 	var contents wire.Contents
-	var parts []Part
+	var parts []dissemination.Part
 	for _, held := range segments {
 		contents.Segments, parts = append(contents.Segments, held.id), append(parts, held.getPart())
 	}
-	return NewPayload(contents, parts).ExcludeInvalidSignatures()
+	return dissemination.NewPayload(contents, parts).ExcludeInvalidSignatures()
 }
 
 // segmentStore holds the received and the own segments of the current and the next height.
@@ -128,7 +129,7 @@ func (s *segmentStore) findSet(height uint64) *segmentSet {
 // nil if they do not fit. The segment has its ID and shards once the returned task has ended.
 func (s *segmentStore) publishSegment(height uint64, round uint32, transactions sigverify.HintedList, isAfterCutoff bool) (*segment, effect.List) {
 	set := s.findSet(height)
-	selfIndex, format := uint16(set.view.SelfIndex()), chooseFormat(set.view)
+	selfIndex, format := uint16(set.view.SelfIndex()), dissemination.ChooseFormat(set.view)
 	size := format.ComputeListSize(transactions)
 	if !set.hasCapacity(selfIndex, size) {
 		return nil, nil

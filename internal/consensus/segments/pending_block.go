@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"bytes"

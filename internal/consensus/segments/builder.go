@@ -1,10 +1,11 @@
-package dissemination
+package segments
 
 import (
 	"math"
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -34,14 +35,6 @@ const (
 // forwardBanDuration is how long the batches of a peer that forwarded an invalid signature are ignored.
 const forwardBanDuration = time.Hour
 
-// Closed reports that all segments of this node's block are sent and verified. The caller answers with PlanBlock.
-type Closed struct {
-	// Payload excludes the wrongly signed transactions.
-	Payload Payload
-	// TimeMs is the wall time of the cutoff.
-	TimeMs uint64
-}
-
 // Builder holds the blocks that this node may propose at the current and the next height.
 type Builder struct {
 	config        Config
@@ -53,14 +46,12 @@ type Builder struct {
 	parentTimeMs uint64
 	// cutoffTimeMs is the wall time at which this node reached the cutoff of the current round, or zero.
 	cutoffTimeMs uint64
-	// hasBlock is set once this node has chosen its block of the current round.
-	hasBlock bool
 }
 
-// NewBuilder returns a Builder whose segments assembler verifies and serves like
+// NewBuilder returns a Builder whose segments receiver verifies and serves like
 // any other proposer's. BeginHeight must precede any other event.
-func NewBuilder(config Config, assembler *Assembler) *Builder {
-	return &Builder{config: config, store: assembler.store, bannedUntil: map[*peers.Peer]time.Duration{}}
+func NewBuilder(config Config, receiver *Receiver) *Builder {
+	return &Builder{config: config, store: receiver.store, bannedUntil: map[*peers.Peer]time.Duration{}}
 }
 
 // BeginHeight keeps the transactions that were forwarded for current ahead of time.
@@ -69,21 +60,15 @@ func (b *Builder) BeginHeight(current, next *peers.View, state consensus.State, 
 		b.next = newPendingBlock(current)
 	}
 	b.current, b.next, b.state, b.parentTimeMs = b.next, newPendingBlock(next), state, parentTimeMs
-	b.next.format = chooseFormat(next)
-	b.cutoffTimeMs, b.hasBlock = 0, false
+	b.next.format = dissemination.ChooseFormat(next)
+	b.cutoffTimeMs = 0
 }
 
-// EnterRound lets this node choose a block again. The collected transactions remain.
-func (b *Builder) EnterRound() { b.cutoffTimeMs, b.hasBlock, b.current.maxBlockLimit = 0, false, 0 }
+// EnterRound lets this node close its block again. The collected transactions remain.
+func (b *Builder) EnterRound() { b.cutoffTimeMs, b.current.maxBlockLimit = 0, 0 }
 
 // FinishHeight takes the transactions of the committed block.
 func (b *Builder) FinishHeight(committed protocol.Transactions) { b.next.releaseCommitted(committed) }
-
-// HasBlock reports whether this node has chosen its block of the current round.
-func (b *Builder) HasBlock() bool { return b.hasBlock }
-
-// RecordOtherBlock notes that this node's block of the current round is a certified or the empty one.
-func (b *Builder) RecordOtherBlock() { b.hasBlock = true }
 
 // HandleForward accepts a batch and grants credit. It drops what does not fit, which the sender forwards again.
 func (b *Builder) HandleForward(now time.Duration, sender *peers.Peer, batch wire.Forward) (effects effect.List) {
@@ -98,7 +83,7 @@ func (b *Builder) HandleForward(now time.Duration, sender *peers.Peer, batch wir
 	block.addBatch(sender, batch, b.parentTimeMs, block.view.Len())
 	queue := block.getQueue(sender)
 	queue.isFlooding = queue.receivedUnits > b.config.Limits.GetFloodThreshold()
-	if batch.IsLast && block == b.current && b.cutoffTimeMs != 0 && !b.hasBlock && block.isComplete() {
+	if batch.IsLast && block == b.current && b.cutoffTimeMs != 0 && !b.config.Assembler.HasOwnBlock() && block.isComplete() {
 		effects.Add(effect.Wake{At: now})
 	}
 	if count := block.grantCredit(sender, int(batch.RequestedCount), blockLimit); count > 0 {
@@ -148,7 +133,7 @@ func (b *Builder) Advance(now, cutoffAt time.Duration, wallTimeMs uint64) effect
 		if block.hasCopies {
 			payload = payload.ExcludeRepeatedIDs()
 		}
-		effects.Add(Closed{Payload: payload, TimeMs: b.cutoffTimeMs})
+		effects.Add(dissemination.Closed{Payload: payload, TimeMs: b.cutoffTimeMs})
 	} else if now < deadline {
 		effects.Add(effect.Wake{At: deadline})
 	}
@@ -217,7 +202,7 @@ func isSegmentDue(timeSinceSegment, timeLeft time.Duration, waitingUnits int) bo
 // flushSegments sends the selected transactions in segments, as far as verification has proceeded.
 func (b *Builder) flushSegments(block *pendingBlock, round uint32) (effects effect.List) {
 	transactions, remainingOrigins := block.takeSendable()
-	for _, part := range splitBySize(transactions, broadcast.MaxSegmentSize) {
+	for _, part := range dissemination.SplitBySize(transactions, broadcast.MaxSegmentSize) {
 		origins := remainingOrigins[:len(part)]
 		remainingOrigins = remainingOrigins[len(part):]
 		sent, shards := b.store.publishSegment(block.view.Height(), round, part, block.isClosed)

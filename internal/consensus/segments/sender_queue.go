@@ -1,4 +1,4 @@
-package dissemination
+package segments
 
 import (
 	"nerova.example/ledger/internal/consensus/peers"

@@ -1,21 +1,14 @@
-package dissemination
+package segments
 
 import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
-
-// PrefixExtended reports further verified segments with which the child of Parent is expected to start.
-type PrefixExtended struct {
-	Parent  *chain.Head
-	Payload Payload
-	// IsFirst is set unless the segments follow those of the previous report.
-	IsFirst bool
-}
 
 // reportedPrefix is the segments of one proposer that PrefixExtended has reported.
 type reportedPrefix struct {
@@ -25,16 +18,16 @@ type reportedPrefix struct {
 
 // AdvancePrefix reports the next segments of an accepted proposer, in their order, from startAt on.
 // parent is the head or a block of the current height.
-func (a *Assembler) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) effect.List {
-	set, round := a.store.current, a.state.Round()
+func (r *Receiver) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) effect.List {
+	set, round := r.store.current, r.state.Round()
 	if parent.Header.Height == set.view.Height() {
-		set, round = a.store.next, 0
+		set, round = r.store.next, 0
 	}
 	if len(set.ordered) > 0 && now < startAt {
 		return effect.WakeAt(startAt)
 	}
 	isAccepted := func(proposerIndex uint16) bool {
-		return a.proposers.IsAccepted(set.view, round, proposerIndex)
+		return r.config.Schedule.IsAccepted(set.view, round, proposerIndex)
 	}
 	if set.prefix.segmentCount == 0 || set.prefix.parentHash != parent.Hash || !isAccepted(set.prefix.proposerIndex) {
 		index := slices.IndexFunc(set.ordered, func(held *segment) bool { return held.isVerified && isAccepted(held.collector.Header().ProposerIndex) })
@@ -56,7 +49,7 @@ func (a *Assembler) AdvancePrefix(now, startAt time.Duration, parent *chain.Head
 	if len(segments) == 0 {
 		return nil
 	}
-	return effect.List{PrefixExtended{Parent: parent, Payload: newValidPayload(segments), IsFirst: isFirst}}
+	return effect.List{dissemination.PrefixExtended{Parent: parent, Payload: newValidPayload(segments), IsFirst: isFirst}}
 }
 
 func (p reportedPrefix) isContinuedBy(held *segment) bool {

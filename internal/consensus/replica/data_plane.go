@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/segments"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+func (r *Replica) getDisseminationConfig() dissemination.Config {
+	return dissemination.Config{Key: r.config.Key, Genesis: r.genesis, Chain: r.config.Chain, Pool: r.config.Pool, Verifier: r.config.Verifier, Logger: r.logger}
+}
+
+// selectPlane makes r.plane the data plane of the current height.
+func (r *Replica) selectPlane() {
+	if r.plane == nil {
+		r.plane = segments.NewPlane(segments.Config{
+			Config: r.getDisseminationConfig(), Schedule: r.pacemaker, Assembler: r.assembler, ServeSegment: r.server.ServeSegment,
+		})
+	}
+}
+
+// beginPlaneHeight returns the effects of the data plane.
+func (r *Replica) beginPlaneHeight(now time.Duration) effect.List {
+	r.followerLink.BeginHeight(r.current)
+	r.assembler.BeginHeight(r.current, r.machine, r.plane)
+	return r.plane.BeginHeight(now, dissemination.Height{Parent: r.head, Current: r.current, Next: r.next, State: r.machine, NetworkHeight: r.table.NetworkHeight()})
+}
+
+// findExpectedProposer returns the proposer to which transactions for the current height have been forwarded, or nil.
+func (r *Replica) findExpectedProposer() *peers.Peer {
+	if target := r.plane.GetStatus().Target; target.Height == r.current.Height() {
+		return target.Proposer
+	}
+	return nil
+}
+
+// findContents returns the contents that formed the block with blockHash, or nil if no proposal has shown them.
+func (r *Replica) findContents(blockHash protocol.Hash) *wire.Contents {
+	for proposed := range r.assembler.Proposals {
+		if proposed.Vote.BlockHash == blockHash && proposed.Payload != nil {
+			return &proposed.Contents
+		}
+	}
+	return nil
+}
+
+func (r *Replica) advanceSending() {
+	conditions := dissemination.SendingConditions{UplinkRate: r.environment.GetUplinkRate(), IsRoundFailing: r.machine.Step() >= protocol.VoteTimeout}
+	r.server.SetUplinkRate(conditions.UplinkRate, r.current.Len())
+	if r.current.IsValidator() && r.pacemaker.IsProposerKnown() {
+		conditions.Cutoffs = r.pacemaker.ListCutoffs()
+	}
+	r.perform(r.plane.AdvanceSending(r.now(), conditions))
+	if !r.current.IsValidator() {
+		r.perform(r.followerLink.Advance(r.now(), r.table.ListUpstreamPeers(), r.plane.GetStatus()))
+	}
+}
+
+func (r *Replica) handleForward(sender *peers.Peer, batch wire.Forward) {
+	if batch.Height == dissemination.FollowerHeight {
+		r.perform(r.followerLink.AdoptTransactions(sender, batch.Transactions, r.head, r.environment.WallTimeMs()))
+	} else {
+		r.perform(r.plane.HandleMessage(r.now(), sender, batch))
+	}
+}
+
+func (r *Replica) advanceReceiving() {
+	r.perform(r.assembler.CancelObsolete())
+	if !r.isDownloadingBlocks() {
+		r.perform(r.plane.AdvanceReceiving(r.now(), r.pipeline.IsExecuting()))
+		if parent := r.pipeline.FindEarlyParent(); parent != nil {
+			cutoffAt := r.pacemaker.GetCutoff()
+			if parent.Header.Height > r.head.Header.Height {
+				cutoffAt = r.pacemaker.GetNextCutoff()
+			}
+			r.perform(r.plane.AdvancePrefix(r.now(), cutoffAt-r.pipeline.GetLeadTime(), parent))
+		}
+	}
+}
