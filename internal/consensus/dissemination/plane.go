@@ -125,6 +125,10 @@ type Status struct {
 	MaxBlockUnits int
 	// IsOverloaded reports a lasting backlog.
 	IsOverloaded bool
+	// HasWaitingTransactions means that this node knows of a transaction that no committed block holds.
+	HasWaitingTransactions bool
+	// NeedsForwarding means that a proposer has no transactions until their senders know that it is the proposer.
+	NeedsForwarding bool
 }
 
 // PrefixExtended reports further verified transactions with which the child of Parent is expected to start.

@@ -175,9 +175,10 @@ func (p *Plane) HandleContents(now time.Duration, block dissemination.ContentsKn
 
 // GetStatus implements dissemination.DataPlane.
 func (p *Plane) GetStatus() dissemination.Status {
-	status := dissemination.Status{Target: p.forwarder.target, MaxBlockUnits: p.flow.GetCapacity(), IsOverloaded: p.flow.IsOverloaded()}
+	status := dissemination.Status{Target: p.forwarder.target, MaxBlockUnits: p.flow.GetCapacity(), IsOverloaded: p.flow.IsOverloaded(), NeedsForwarding: true}
 	if current := p.receiver.store.current; current != nil {
 		status.ArrivedAt = current.decodedAt
+		status.HasWaitingTransactions = len(current.ordered) > 0 || p.builder.current.receivedUnits > 0 || p.config.Pool.Len() > 0
 	}
 	return status
 }
