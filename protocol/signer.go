@@ -12,6 +12,11 @@ type Signer interface {
 // SignDigest implements Signer.
 func (k *PrivateKey) SignDigest(digest Hash) (Signature, error) { return k.Sign(digest), nil }
 
+// SignValue returns the signature of the hash of value in domain. It never fails.
+func (k *PrivateKey) SignValue(domain Domain, value []byte) (Signature, error) {
+	return k.Sign(ComputeHash(domain, value)), nil
+}
+
 // ListPublicKeys returns the key of each of signers.
 func ListPublicKeys[S Signer](signers []S) []PublicKey {
 	keys := make([]PublicKey, len(signers))

@@ -16,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
@@ -42,7 +43,7 @@ type maintenance struct {
 }
 
 // openMaintenance creates the components that exchange messages beside the replica.
-func (n *Node) openMaintenance(signer protocol.Signer) (err error) {
+func (n *Node) openMaintenance(signer votingkey.Key) (err error) {
 	options, key := n.maintenance.options, signer.PublicKey()
 	n.maintenance.pruner = recordPruner{node: n, signer: signer}
 	n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)

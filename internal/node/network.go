@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
@@ -56,7 +57,7 @@ func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *n
 	return n
 }
 
-func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System, origin protocol.Checkpoint, log *blocklog.Log) error {
+func (n *network) start(key votingkey.Key, target peerHandler, system *rules.System, origin protocol.Checkpoint, log *blocklog.Log) error {
 	n.replica = target
 	n.directory = discovery.New(discovery.Config{
 		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses, GenesisCheckpoint: origin, Log: log,

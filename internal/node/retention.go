@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/node/retention"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/record"
 )
@@ -18,7 +19,7 @@ const (
 // recordPruner submits this validator's share of the expired payment records for deletion.
 type recordPruner struct {
 	node    *Node
-	signer  protocol.Signer
+	signer  votingkey.Key
 	sweeper retention.Sweeper
 }
 
@@ -53,7 +54,7 @@ func (p *recordPruner) buildTransactions() (transactions [][]byte, _ error) {
 	})
 	for _, operation := range operations {
 		body := protocol.NewBody(system.Genesis, head.Header.TimeMs+pruneValidityMs, rand.Uint64(), operation, p.signer.PublicKey())
-		transaction, err := protocol.SignBody(body, []protocol.Signer{p.signer})
+		transaction, err := votingkey.SignTransaction(p.signer, body)
 		if err != nil {
 			return nil, err
 		}

@@ -8,13 +8,14 @@ import (
 
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 
 // Config holds the dependencies of the components of this package, and of each DataPlane.
 type Config struct {
-	Key     *protocol.PrivateKey
+	Key     votingkey.Key
 	Genesis protocol.Hash
 	// Chain is only read: for its rules, and for the transactions that it has executed.
 	Chain    *chain.Chain

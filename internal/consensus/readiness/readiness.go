@@ -3,10 +3,11 @@
 package readiness
 
 import (
-	"fmt"
 	"slices"
 
 	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -25,33 +26,34 @@ func ListVersions(supported []protocol.VersionDigest, maxVersion, activeVersion 
 // Signaler keeps a validator's committed readiness equal to what the running
 // process supports, so a downgrade withdraws the signal.
 type Signaler struct {
-	key      *protocol.PrivateKey
+	key      votingkey.Key
 	nonce    uint64
 	versions []protocol.VersionDigest
 	pool     *mempool.Pool
 	signalID protocol.TransactionID
+	// unsignedHeight is the height during which the last signal was requested, until it is signed.
+	unsignedHeight uint64
 }
 
 // NewSignaler returns a Signaler that submits its transactions to pool.
-func NewSignaler(key *protocol.PrivateKey, nonce uint64, versions []protocol.VersionDigest, pool *mempool.Pool) *Signaler {
+func NewSignaler(key votingkey.Key, nonce uint64, versions []protocol.VersionDigest, pool *mempool.Pool) *Signaler {
 	return &Signaler{key: key, nonce: nonce, versions: versions, pool: pool}
 }
 
 // Advance submits a signal if the one committed at head is outdated and none is pending.
-func (s *Signaler) Advance(head *chain.Head) {
+func (s *Signaler) Advance(head *chain.Head) effect.List {
 	committed, exists := head.System.FindSignal(s.key.PublicKey())
 	hasNothingToSignal := !exists && s.versions[len(s.versions)-1].Version <= head.System.Version
-	if hasNothingToSignal || slices.Equal(committed.Versions, s.versions) || s.pool.Contains(s.signalID) {
-		return
+	if hasNothingToSignal || slices.Equal(committed.Versions, s.versions) || s.pool.Contains(s.signalID) || s.unsignedHeight > head.Header.Height {
+		return nil
 	}
 	// The local clock is not used: an expiry far ahead would keep the signal pending, and so prevent the next one.
 	expiryMs := head.Header.TimeMs + signalValidityMs
 	signal := protocol.Signal{Counter: committed.Counter + 1, Versions: s.versions}
-	transaction, err := protocol.NewBody(head.System.Genesis, expiryMs, s.nonce, signal, s.key.PublicKey()).Sign(s.key)
-	if err != nil {
-		panic(fmt.Sprintf("readiness: own signal is malformed: %v", err))
-	}
-	if s.pool.Add(transaction, nil) == nil {
-		s.signalID = transaction.ID()
-	}
+	s.unsignedHeight = head.Header.Height + 1
+	return effect.SignTransaction(s.key, protocol.NewBody(head.System.Genesis, expiryMs, s.nonce, signal, s.key.PublicKey()), func(transaction *protocol.Transaction) {
+		if s.unsignedHeight = 0; s.pool.Add(transaction, nil) == nil {
+			s.signalID = transaction.ID()
+		}
+	})
 }

@@ -6,7 +6,6 @@
 package reporting
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -15,6 +14,8 @@ import (
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -65,7 +66,7 @@ type failureWindow struct {
 
 // Reporter holds the measurements against which it evaluates a turn.
 type Reporter struct {
-	key      *protocol.PrivateKey
+	key      votingkey.Key
 	registry *rules.Registry
 	pool     *mempool.Pool
 	logger   *slog.Logger
@@ -85,7 +86,7 @@ type Reporter struct {
 }
 
 // NewReporter returns a Reporter that submits its reports to pool. BeginHeight must precede any event.
-func NewReporter(key *protocol.PrivateKey, registry *rules.Registry, pool *mempool.Pool, logger *slog.Logger) *Reporter {
+func NewReporter(key votingkey.Key, registry *rules.Registry, pool *mempool.Pool, logger *slog.Logger) *Reporter {
 	return &Reporter{
 		key: key, registry: registry, pool: pool, logger: logger,
 		durations: make([]time.Duration, durationWindow), failureWindows: map[*peers.Peer]failureWindow{},
@@ -116,15 +117,16 @@ func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 
 // HandleFailedRound takes a turn that got no block committed. isBlockDelivered means that this node prevoted the block
 // or is still receiving or executing it. Relays or voters may then be at fault, and under a bare quorum one slow voter suffices.
-func (r *Reporter) HandleFailedRound(turn pacemaker.Turn, isBlockDelivered bool) {
+func (r *Reporter) HandleFailedRound(turn pacemaker.Turn, isBlockDelivered bool) effect.List {
 	r.unalignedHeight = r.current.Height() + 1
 	if turn.Proposer != nil && (!isBlockDelivered || !r.current.HasBareQuorum()) {
-		r.recordFailure(turn.Proposer, "failed_round", turn.WasResponsive && !isBlockDelivered)
+		return r.recordFailure(turn.Proposer, "failed_round", turn.WasResponsive && !isBlockDelivered)
 	}
+	return nil
 }
 
 // HandleCommit evaluates the committed turn of the current height.
-func (r *Reporter) HandleCommit(turn Turn) {
+func (r *Reporter) HandleCommit(turn Turn) (effects effect.List) {
 	usualDuration := slices.Sorted(slices.Values(r.durations))[durationWindow/2]
 	isLate := turn.Duration > max(minLateDuration, 2*usualDuration)+2*turn.ExecutionDuration
 	switch {
@@ -132,10 +134,10 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	case isLate && (r.current.HasBareQuorum() || turn.PrevoteDelay <= minLateProposalDelay):
 		// The other voters, or the paths to them, determine turn.Duration.
 	case isLate:
-		r.recordFailure(turn.Proposer, "late_block", turn.WasResponsive && turn.ProposalDelay > minLateProposalDelay+2*turn.ExecutionDuration)
+		effects = r.recordFailure(turn.Proposer, "late_block", turn.WasResponsive && turn.ProposalDelay > minLateProposalDelay+2*turn.ExecutionDuration)
 	case r.hasOmissions(turn):
 		// A proposer that clients overload takes fewer transactions from each sender, but some.
-		r.recordFailure(turn.Proposer, "omitted_transactions", turn.WasResponsive && turn.IncludedCount == 0)
+		effects = r.recordFailure(turn.Proposer, "omitted_transactions", turn.WasResponsive && turn.IncludedCount == 0)
 	default:
 		r.recordGoodTurn(turn.Proposer)
 	}
@@ -146,6 +148,7 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	if isLate {
 		r.unalignedHeight = r.current.Height() + 1
 	}
+	return effects
 }
 
 func (r *Reporter) hasOmissions(turn Turn) bool {
@@ -169,30 +172,30 @@ func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {
 }
 
 // recordFailure reports proposer if isConclusive and load does not explain the failure, or if its failure window is open.
-func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
+func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) (effects effect.List) {
 	previous, height := r.failureWindows[proposer], r.current.Height()
 	if height < r.warmHeight {
-		return
+		return nil
 	}
 	isOpen := previous.goodTurnCount < previous.turnCount
 	if isConclusive && !r.isLoaded || isOpen && height >= previous.failedHeight+minFailureDistance {
-		r.submitReport(proposer, reason)
+		effects = r.submitReport(proposer, reason)
 	} else if isOpen {
-		return
+		return nil
 	}
 	r.failureWindows[proposer] = failureWindow{failedHeight: height, turnCount: min(windowGrowthFactor*max(1, previous.turnCount), maxWindowTurnCount)}
+	return effects
 }
 
-func (r *Reporter) submitReport(proposer *peers.Peer, reason string) {
+func (r *Reporter) submitReport(proposer *peers.Peer, reason string) effect.List {
 	report := protocol.ProposerReport{Height: r.current.Height(), Proposer: proposer.Key()}
 	if r.parent.System.Version < report.Format().Version || !r.current.IsValidator() || proposer == r.current.Self() {
-		return
+		return nil
 	}
-	transaction, err := protocol.NewBody(r.parent.System.Genesis, r.parent.Header.TimeMs+reportValidityMs, 0, report, r.key.PublicKey()).Sign(r.key)
-	if err != nil {
-		panic(fmt.Sprintf("reporting: own report is malformed: %v", err))
-	}
-	if r.pool.Add(transaction, nil) == nil {
-		r.logger.Info("reported a proposer", "height", report.Height, "proposer", report.Proposer, "reason", reason)
-	}
+	body := protocol.NewBody(r.parent.System.Genesis, r.parent.Header.TimeMs+reportValidityMs, 0, report, r.key.PublicKey())
+	return effect.SignTransaction(r.key, body, func(transaction *protocol.Transaction) {
+		if r.pool.Add(transaction, nil) == nil {
+			r.logger.Info("reported a proposer", "height", report.Height, "proposer", report.Proposer, "reason", reason)
+		}
+	})
 }

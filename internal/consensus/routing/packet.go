@@ -11,13 +11,14 @@ import (
 
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
 // deriveProcessKey returns a key that is as secret as key, and as unique as nonce.
-func deriveProcessKey(key *protocol.PrivateKey, nonce uint64) *ecdh.PrivateKey {
-	seed := key.Seed()
+func deriveProcessKey(key votingkey.Key, nonce uint64) *ecdh.PrivateKey {
+	seed := votingkey.GetSecret(key)
 	scalar := protocol.ComputeHash(protocol.DomainProcessKey, binary.BigEndian.AppendUint64(seed[:], nonce))
 	derived, err := ecdh.X25519().NewPrivateKey(scalar[:])
 	if err != nil {

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/sendqueue"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -151,8 +153,16 @@ func (s *segmentStore) publishSegment(height uint64, round uint32, transactions 
 		relays, dataShardCount := selectRelays(candidates, height*broadcast.MaxSegments+uint64(header.Sequence), len(payload.Data))
 		header.Relays, header.DataShardCount = relays, uint16(dataShardCount)
 		id, shards, err = broadcast.EncodeSegment(s.config.Genesis, s.config.Key, header, payload)
+		if errors.Is(err, votingkey.ErrUnavailable) {
+			return nil
+		}
 		return err
-	}, Done: func(time.Duration) (effects effect.List) {
+	}, Done: func(now time.Duration) (effects effect.List) {
+		// Without a signature the segment stays unverified, so no proposal names it.
+		if shards == nil {
+			sent.onVerified(now)
+			return nil
+		}
 		sent.id, sent.collector = id, broadcast.NewCollector(shards[0].Header)
 		set.addSegment(sent)
 		set.unverified = append(set.unverified, sent)

@@ -51,6 +51,14 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 		return effects
 	}
 	var own outbox
+	isSent := false
+	addNotice := func(now time.Duration, signed SignedNotice) effect.List {
+		if !isSent {
+			own.addNotice(signed)
+			return nil
+		}
+		return e.sendToSubscription(now, e.buildNoticeBundle(signed, wire.BundleSubscribe))
+	}
 	var certificate *protocol.VerifiedCertificate
 	for _, requested := range broadcasts {
 		send, _ := requested.(effect.Send)
@@ -59,7 +67,7 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 			own.addVote(message.Vote, false)
 			e.collector.queueVote(message.Vote, false, true)
 			if previous, _ := e.findOwnNotice(wire.NoticeAcknowledgement); len(message.Acknowledged) > 0 && previous.Statement.Acknowledged != string(message.Acknowledged) {
-				own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeAcknowledgement, Acknowledged: string(message.Acknowledged)}))
+				effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeAcknowledgement, Acknowledged: string(message.Acknowledged)}, addNotice)...)
 			}
 			if message.Certificate != nil {
 				certificate = e.state.HighestCertificate()
@@ -68,17 +76,17 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 			if previous, found := e.findOwnNotice(wire.NoticeComplaint); !found || previous.Statement.Round < message.Round {
 				e.subscription.scheduleRetry(now)
 			}
-			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeComplaint, Height: message.Height, Round: message.Round}))
+			effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeComplaint, Height: message.Height, Round: message.Round}, addNotice)...)
 		case wire.Status:
-			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeKeepalive}))
+			effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeKeepalive}, addNotice)...)
 		case wire.ProposalIntent:
 			// A retry would come too late to save the round, so every collector gets the proposal intent.
-			var shared outbox
-			shared.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeProposalIntent, Height: message.Height}))
-			effects.Send(shared.buildBundle(e.view.Height(), wire.BundleShare, nil), e.otherCollectorKeys...)
+			effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeProposalIntent, Height: message.Height}, func(_ time.Duration, signed SignedNotice) effect.List {
+				return effect.SendTo(e.buildNoticeBundle(signed, wire.BundleShare), e.otherCollectorKeys...)
+			})...)
 		}
 	}
-	if !own.isEmpty() {
+	if isSent = true; !own.isEmpty() {
 		effects.Add(e.sendToSubscription(now, own.buildBundle(e.view.Height(), wire.BundleSubscribe, certificate))...)
 	}
 	return append(effects, e.AdvanceCollector(now)...)
@@ -107,13 +115,23 @@ func (e *Exchange) findOwnNotice(noticeType wire.NoticeType) (SignedNotice, bool
 	return e.notices.findStatement(getNoticeKey(uint16(e.view.SelfIndex()), noticeType))
 }
 
-// signNotice needs no signing record, because no two notices conflict.
-func (e *Exchange) signNotice(notice wire.Notice) SignedNotice {
+// signNotice needs no signing record, because no two notices conflict. A remote key calls send after signNotice has returned.
+func (e *Exchange) signNotice(now time.Duration, notice wire.Notice, send func(time.Duration, SignedNotice) effect.List) effect.List {
 	previous, _ := e.findOwnNotice(notice.Type)
-	notice.Sequence = previous.Statement.Sequence + 1
-	signed := SignedNotice{notice, protocol.CertificateSignature{
-		ValidatorIndex: uint16(e.view.SelfIndex()), Signature: e.config.Key.Sign(notice.ComputeDigest(e.config.Genesis, e.view.Height())),
-	}}
-	e.recordNotice(signed, notice.Type != wire.NoticeProposalIntent)
-	return signed
+	notice.Sequence = max(previous.Statement.Sequence, e.noticeSequences[notice.Type]) + 1
+	e.noticeSequences[notice.Type] = notice.Sequence
+	return effect.Sign(now, e.config.Key, notice.BuildStatement(e.config.Genesis, e.view.Height()), func(now time.Duration, signature protocol.Signature, isSigned bool) effect.List {
+		if latest, _ := e.findOwnNotice(notice.Type); !isSigned || latest.Statement.Sequence >= notice.Sequence {
+			return nil
+		}
+		signed := SignedNotice{notice, protocol.CertificateSignature{ValidatorIndex: uint16(e.view.SelfIndex()), Signature: signature}}
+		e.recordNotice(signed, notice.Type != wire.NoticeProposalIntent)
+		return send(now, signed)
+	})
+}
+
+func (e *Exchange) buildNoticeBundle(notice SignedNotice, stage wire.BundleStage) wire.Bundle {
+	var single outbox
+	single.addNotice(notice)
+	return single.buildBundle(e.view.Height(), stage, nil)
 }

@@ -18,6 +18,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -52,7 +53,7 @@ func (h *heldVote) recordVote(verified protocol.VerifiedVote) (isConflicting boo
 
 // Config holds what the exchanges of all heights share.
 type Config struct {
-	Key     *protocol.PrivateKey
+	Key     votingkey.Key
 	Genesis protocol.Hash
 	Logger  *slog.Logger
 }
@@ -72,6 +73,8 @@ type Exchange struct {
 	// ownVotes holds the latest message of each vote type.
 	ownVotes [protocol.VoteTimeout + 1]wire.Message
 	notices  statementSet[wire.Notice]
+	// noticeSequences holds the last sequence of each type that this node has asked its key to sign.
+	noticeSequences [wire.NoticeAcknowledgement + 1]uint32
 	// hasTimeout means that held has a timeout.
 	hasTimeout bool
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -38,7 +39,7 @@ func getEncoder(header *SegmentHeader) (reedsolomon.Encoder, error) {
 
 // EncodeSegment returns the ID and the signed shards of a segment. It sets the
 // header's sizes, Root, PayloadHash and Signature; the caller sets the rest.
-func EncodeSegment(genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, payload Payload) (id protocol.Hash, shards []*Shard, err error) {
+func EncodeSegment(genesis protocol.Hash, key votingkey.Key, header SegmentHeader, payload Payload) (id protocol.Hash, shards []*Shard, err error) {
 	header.Size, header.UnpackedSize = uint32(len(payload.Data)), payload.unpackedSize
 	if err := header.checkLimits(); err != nil {
 		return id, nil, err
@@ -56,24 +57,25 @@ func EncodeSegment(genesis protocol.Hash, key *protocol.PrivateKey, header Segme
 	if err := encoder.Encode(shardData); err != nil {
 		return id, nil, fmt.Errorf("encode segment of %d bytes: %w", header.Size, err)
 	}
-	id, shards = signShards(genesis, key, header, shardData)
-	return id, shards, nil
+	return signShards(genesis, key, header, shardData)
 }
 
 func signShards(
-	genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, shardData [][]byte,
-) (protocol.Hash, []*Shard) {
+	genesis protocol.Hash, key votingkey.Key, header SegmentHeader, shardData [][]byte,
+) (id protocol.Hash, shards []*Shard, err error) {
 	leaves := make([]protocol.Hash, len(shardData))
 	protocol.ComputeHashes(protocol.DomainShard, shardData, leaves)
 	tree := protocol.NewMerkleTree(leaves)
 	header.Root = tree.Root()
-	id := header.ComputeID(genesis)
-	header.Signature = key.Sign(id)
-	shards := make([]*Shard, len(shardData))
+	statement := header.BuildStatement(genesis)
+	if header.Signature, err = votingkey.Sign(key, statement); err != nil {
+		return id, nil, fmt.Errorf("sign segment %d of height %d: %w", header.Sequence, header.Height, err)
+	}
+	shards = make([]*Shard, len(shardData))
 	for index, data := range shardData {
 		shards[index] = &Shard{Header: header, Index: uint16(index), Path: tree.BuildPath(index), Data: data}
 	}
-	return id, shards
+	return statement.ComputeDigest(), shards, nil
 }
 
 // reconstructPayload decodes shards, which has nil at each missing index. It

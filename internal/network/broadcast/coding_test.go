@@ -107,7 +107,8 @@ func TestInconsistentShardsNeverDecodeToOtherTransactions(t *testing.T) {
 		}
 		// Offset 300 of both data shards is in the payload, so the corrupted list still parses.
 		shardData[corruptedIndex][300] ^= 1
-		_, shards := signShards(testGenesis, testKey, honest[0].Header, shardData)
+		_, shards, err := signShards(testGenesis, testKey, honest[0].Header, shardData)
+		require.NoError(t, err)
 		for second := range shards {
 			for first := range second {
 				actual, err := decodeShards(shards[first], shards[second])
@@ -127,8 +128,9 @@ func TestDecodeRejectsMalformedPayload(t *testing.T) {
 	header := SegmentHeader{
 		Size: 4, DataShardCount: 1, Relays: []uint16{0}, PayloadHash: protocol.ComputeHash(protocol.DomainPayload, payload),
 	}
-	_, shards := signShards(testGenesis, testKey, header, [][]byte{payload})
-	_, err := decodeShards(shards...)
+	_, shards, err := signShards(testGenesis, testKey, header, [][]byte{payload})
+	require.NoError(t, err)
+	_, err = decodeShards(shards...)
 	require.ErrorIs(t, err, ErrInconsistentShards)
 	require.ErrorIs(t, err, codec.ErrMalformed)
 }

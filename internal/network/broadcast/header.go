@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -53,10 +54,15 @@ type SegmentHeader struct {
 
 // ComputeID returns the digest that identifies the segment and that Signature signs.
 func (h *SegmentHeader) ComputeID(genesis protocol.Hash) protocol.Hash {
+	return h.BuildStatement(genesis).ComputeDigest()
+}
+
+// BuildStatement returns the value whose digest is signed.
+func (h *SegmentHeader) BuildStatement(genesis protocol.Hash) votingkey.Statement {
 	w := make(codec.Writer, 0, 256)
 	genesis.EncodeTo(&w)
 	h.encodeUnsignedTo(&w)
-	return protocol.ComputeHash(protocol.DomainSegment, w)
+	return votingkey.Statement{Domain: protocol.DomainSegment, Value: w}
 }
 
 func (h *SegmentHeader) encodeUnsignedTo(w *codec.Writer) {

@@ -23,6 +23,7 @@ import (
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -45,7 +46,7 @@ type Network interface {
 
 // Config holds the arguments of New.
 type Config struct {
-	Key      *protocol.PrivateKey
+	Key      votingkey.Key
 	Genesis  protocol.Hash
 	Settings config.Peer
 	// GenesisAddresses apply to keys that have neither an override nor a record.
@@ -130,6 +131,7 @@ func (d *Directory) Run(ctx context.Context) {
 
 func (d *Directory) handleTick() {
 	d.expireProvenSet()
+	d.renewOwnRecord()
 	d.mutex.Lock()
 	if d.tickCount++; d.tickCount == d.retiredUntilTick {
 		d.retired, d.isPeerListStale = nil, true

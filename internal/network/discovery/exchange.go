@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -116,23 +117,32 @@ func (d *Directory) selectNewRecords(from protocol.PublicKey, records []wire.Add
 
 func (d *Directory) addRecord(record wire.AddressRecord) {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	if record.Sequence > d.records[record.PublicKey].Sequence {
 		d.storeRecord(record)
+	}
+	d.mutex.Unlock()
+	if record.PublicKey == d.publicKey {
 		d.renewOwnRecord()
 	}
 }
 
 // renewOwnRecord supersedes an own record that names another address. Its
-// sequence is the time, which needs no saved counter. It requires d.mutex.
+// sequence is the time, which needs no saved counter. It does not hold d.mutex while a remote key signs, and the next tick repeats a failure.
 func (d *Directory) renewOwnRecord() {
+	d.mutex.Lock()
 	record, address := d.records[d.publicKey], d.config.Settings.AdvertisedAddress
+	d.mutex.Unlock()
 	if address == "" || address == record.Address || record.Sequence == math.MaxUint64 {
 		return
 	}
 	record.PublicKey, record.Address = d.publicKey, address
 	record.Sequence = max(record.Sequence+1, uint64(time.Now().UnixMilli()))
-	record.Signature = d.config.Key.Sign(record.ComputeDigest(d.config.Genesis))
+	signature, err := votingkey.Sign(d.config.Key, record.BuildStatement(d.config.Genesis))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if record.Signature = signature; err != nil || record.Sequence <= d.records[d.publicKey].Sequence {
+		return
+	}
 	d.storeRecord(record)
 	for peer := range d.sessions {
 		d.sendRecord(d.publicKey, peer)

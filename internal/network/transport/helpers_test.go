@@ -55,7 +55,7 @@ func startNode(tb testing.TB, options ...func(*Config)) *testNode {
 	}
 	transport, err := New(config)
 	require.NoError(tb, err)
-	n.Transport, n.key = transport, config.Key
+	n.Transport, n.key = transport, config.Key.(*protocol.PrivateKey)
 	tb.Cleanup(func() {
 		require.NoError(tb, n.Close())
 		if tb.Failed() && n.log.Len() > 0 {

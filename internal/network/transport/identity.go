@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -33,13 +34,12 @@ func parseServerName(serverName string) (protocol.PublicKey, error) {
 	return protocol.PublicKey(key), nil
 }
 
-// createCertificate wraps key in a self-signed certificate. Peers read only the
-// public key from it, so it never expires and needs no correct clock.
-func createCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
-	seed := key.Seed()
-	signer := ed25519.NewKeyFromSeed(seed[:])
+// createCertificate wraps key in a certificate. Peers read only the public key from it, so it
+// never expires, needs no correct clock, and can have an issuer whose key is no secret.
+func createCertificate(key votingkey.Key) (tls.Certificate, error) {
+	signer, issuer := votingkey.NewTLSSigner(key), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), issuer)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create TLS certificate: %w", err)
 	}

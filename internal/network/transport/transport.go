@@ -27,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/platform/memorybudget"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -48,7 +49,7 @@ type Handler interface {
 
 // Config holds the arguments of New.
 type Config struct {
-	Key     *protocol.PrivateKey
+	Key     votingkey.Key
 	Genesis protocol.Hash
 	// Capabilities are offered to every peer.
 	Capabilities Capabilities

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -34,10 +35,15 @@ type AddressRecord struct {
 
 // ComputeDigest returns the hash that Signature signs.
 func (a AddressRecord) ComputeDigest(genesis protocol.Hash) protocol.Hash {
+	return a.BuildStatement(genesis).ComputeDigest()
+}
+
+// BuildStatement returns the value whose digest is signed.
+func (a AddressRecord) BuildStatement(genesis protocol.Hash) votingkey.Statement {
 	var w codec.Writer
 	genesis.EncodeTo(&w)
 	a.encodeUnsigned(&w)
-	return protocol.ComputeHash(protocol.DomainPeerAddress, w)
+	return votingkey.Statement{Domain: protocol.DomainPeerAddress, Value: w}
 }
 
 func (a AddressRecord) encodeUnsigned(w *codec.Writer) {

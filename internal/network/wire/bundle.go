@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -74,11 +75,16 @@ func readNotice(r *codec.Reader) Notice {
 
 // ComputeDigest returns the hash that a validator of the network genesis signs for a Bundle of bundleHeight.
 func (n Notice) ComputeDigest(genesis protocol.Hash, bundleHeight uint64) protocol.Hash {
+	return n.BuildStatement(genesis, bundleHeight).ComputeDigest()
+}
+
+// BuildStatement returns the value whose digest is signed.
+func (n Notice) BuildStatement(genesis protocol.Hash, bundleHeight uint64) votingkey.Statement {
 	var w codec.Writer
 	genesis.EncodeTo(&w)
 	w.Uint64(bundleHeight)
 	n.EncodeTo(&w)
-	return protocol.ComputeHash(protocol.DomainNotice, w)
+	return votingkey.Statement{Domain: protocol.DomainNotice, Value: w}
 }
 
 // Signed is a ballot or a notice with the unverified signatures of any number of validators.

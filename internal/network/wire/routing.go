@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -52,8 +53,13 @@ const SessionsFlag transport.Capabilities = 1 << 62
 
 // ComputeDigest returns what Signature signs.
 func (s LinkState) ComputeDigest(genesis protocol.Hash) protocol.Hash {
+	return s.BuildStatement(genesis).ComputeDigest()
+}
+
+// BuildStatement returns the value whose digest is signed.
+func (s LinkState) BuildStatement(genesis protocol.Hash) votingkey.Statement {
 	s.Signature = protocol.Signature{}
-	return protocol.ComputeHash(protocol.DomainLinkState, append(genesis[:], codec.Encode(s)...))
+	return votingkey.Statement{Domain: protocol.DomainLinkState, Value: append(genesis[:], codec.Encode(s)...)}
 }
 
 // EncodeTo implements codec.Encoder.

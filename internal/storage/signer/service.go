@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
@@ -19,7 +20,7 @@ var (
 
 // ErrUnavailable means that a request or its reply was lost, so the request may or may not have been executed. The
 // caller keeps following the chain without voting, and repeats the request. A Signer in the same process never returns it.
-var ErrUnavailable = errors.New("the signer is unavailable")
+var ErrUnavailable = votingkey.ErrUnavailable
 
 // Service is all that a running validator needs from the owner of its voting key, signing record and lock.
 type Service interface {
