@@ -26,16 +26,18 @@ type eventLoop struct {
 	timer              *time.Timer
 	urgent, sync, bulk chan func()
 	// signed holds the signer's reply. It precedes all other events, because the peers wait for this node's vote.
-	signed   chan func()
-	workers  sync.WaitGroup
-	lifetime context.Context
+	signed chan func()
+	// advanceRequests holds a value while a call of RequestAdvance is unanswered.
+	advanceRequests chan struct{}
+	workers         sync.WaitGroup
+	lifetime        context.Context
 	// stop ends run with the given error.
 	stop context.CancelCauseFunc
 }
 
 func newEventLoop() *eventLoop {
 	loop := &eventLoop{
-		startedAt: time.Now(), timer: time.NewTimer(0), signed: make(chan func(), 1),
+		startedAt: time.Now(), timer: time.NewTimer(0), signed: make(chan func(), 1), advanceRequests: make(chan struct{}, 1),
 		urgent: make(chan func(), urgentQueueLength), sync: make(chan func(), syncQueueLength), bulk: make(chan func(), bulkQueueLength),
 	}
 	loop.lifetime, loop.stop = context.WithCancelCause(context.Background())
@@ -56,6 +58,8 @@ func (l *eventLoop) run(handleTimer func()) error {
 			l.runAfterUrgent(event)
 		case <-l.timer.C:
 			l.runAfterSigned(handleTimer)
+		case <-l.advanceRequests:
+			l.runAfterUrgent(handleTimer)
 		case <-l.lifetime.Done():
 		}
 	}
@@ -94,6 +98,13 @@ func (l *eventLoop) Now() time.Duration { return time.Since(l.startedAt) }
 func (l *eventLoop) WallTimeMs() uint64 { return uint64(time.Now().UnixMilli()) }
 
 func (l *eventLoop) SetTimer(deadline time.Duration) { l.timer.Reset(deadline - l.Now()) }
+
+func (l *eventLoop) RequestAdvance() {
+	select {
+	case l.advanceRequests <- struct{}{}:
+	default:
+	}
+}
 
 func (l *eventLoop) RunAsync(task effect.Run, done func(error)) {
 	l.workers.Go(func() {

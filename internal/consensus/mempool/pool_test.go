@@ -163,3 +163,26 @@ func TestBacklogIsForwardedInsteadOfCopies(t *testing.T) {
 	requireTaken(t, pool, 3, 1, 1, missed)
 	requireTaken(t, pool, 4, 1, 0, waiting)
 }
+
+func TestConsumerTakesEachTransactionOnceAndIsNotifiedOnlyWhileIdle(t *testing.T) {
+	pool, notificationCount := mempool.New(), 0
+	pool.SetConsumer(func() { notificationCount++ })
+	first, second, third := signOperation(t, transfer, 900), signOperation(t, transfer, 900), signOperation(t, transfer, 900)
+	takeAdmitted := func() (taken protocol.Transactions) {
+		for _, admitted := range pool.TakeAdmitted() {
+			taken = append(taken, admitted.Transaction)
+		}
+		return taken
+	}
+	require.Empty(t, takeAdmitted())
+	require.NoError(t, pool.Add(first, nil))
+	require.NoError(t, pool.Add(second, nil))
+	require.Equal(t, protocol.Transactions{first, second}, takeAdmitted())
+	pool.RemoveSettled([]protocol.Result{{ID: first.ID()}}, 0)
+	require.NoError(t, pool.Add(third, nil))
+	require.Equal(t, protocol.Transactions{third}, takeAdmitted())
+	require.Equal(t, 1, notificationCount)
+
+	pool.SetConsumer(nil)
+	require.Equal(t, protocol.Transactions{second, third}, takeAdmitted())
+}

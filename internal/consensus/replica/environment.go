@@ -22,6 +22,8 @@ type Environment interface {
 	// SetTimer calls Replica.Advance at the monotonic time deadline, and
 	// replaces the previous timer.
 	SetTimer(deadline time.Duration)
+	// RequestAdvance causes an additional call of Replica.Advance. It may be called from any goroutine, and never blocks.
+	RequestAdvance()
 	// RunAsync runs task.Work off the event loop, then done with its result on it.
 	RunAsync(task effect.Run, done func(error))
 	// CallSigner passes request to the signer.Service off the event loop, then calls done with the result on it.

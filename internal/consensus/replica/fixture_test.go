@@ -119,8 +119,10 @@ func (f *fixture) proposeTransfer() protocol.Hash {
 	return f.sent[index].(wire.Proposal).Vote.BlockHash
 }
 
-func (f *fixture) Now() time.Duration              { return f.node.Now }
-func (f *fixture) WallTimeMs() uint64              { return f.node.WallTimeMs() }
+func (f *fixture) Now() time.Duration { return f.node.Now }
+func (f *fixture) WallTimeMs() uint64 { return f.node.WallTimeMs() }
+func (f *fixture) RequestAdvance()    { f.timerDeadline = f.Now() }
+
 func (f *fixture) SetTimer(deadline time.Duration) { f.timerDeadline = deadline }
 func (f *fixture) IsBusy() bool                    { return false }
 

@@ -25,6 +25,9 @@ func (h *host) getClockOffset() time.Duration { return h.clockError + h.clockSte
 // SetTimer implements replica.Environment.
 func (p *process) SetTimer(deadline time.Duration) { p.requestedDeadline = deadline }
 
+// RequestAdvance implements replica.Environment.
+func (p *process) RequestAdvance() { p.scheduleEvent(0, func() { p.replica.Advance() }) }
+
 // updateTimer schedules only the last deadline that an event requested.
 func (p *process) updateTimer() {
 	deadline := p.requestedDeadline
