@@ -17,9 +17,9 @@ const MaxPreferredRegions = 8
 // only who proposes and relays, never safety. The zero value records no region. It is immutable.
 type Regions struct {
 	// Names is nil if no validator has a region. Otherwise it has one element for each validator index, which may be empty.
-	Names []string
+	Names []string `json:"names,omitempty"`
 	// Preferred lists the regions that propose, best first. A listed region may have lost its last validator.
-	Preferred []string
+	Preferred []string `json:"preferred,omitempty"`
 }
 
 // NewRegions returns the canonical form of its arguments, which the caller must not modify afterward.

@@ -65,6 +65,7 @@ func (t phaseTable) writeRequestRows() {
 	})
 	writeRow("accepted p50; p99", requestLimit, func(p phase) string { return fmt.Sprintf("%v; %v", p.AcceptedLatency.P50, p.AcceptedLatency.P99) })
 	writeRow("p99 with refusals", "", func(p phase) string { return p.Latency.P99.String() })
+	writeRow("block interval", "", func(p phase) string { return fmt.Sprintf("%d ms", p.BlockIntervalMs) })
 	writeRow("blocks; failed rounds", "", func(p phase) string { return fmt.Sprintf("%d; %d", p.BlockCount, p.FailedRounds) })
 	writeRow("bytes to peers per tx: mean; max", "", func(p phase) string { return formatBytesPerTransaction(p.PeerBytes) })
 	if slices.ContainsFunc(t.Phases, func(p phase) bool { return p.WireBytes.Max > 0 }) {

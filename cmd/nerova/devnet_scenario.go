@@ -28,8 +28,10 @@ func (f *scenarioFlags) addNetworkFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.values.Operators, "operators", 0, "number of operators (default: one for each validator)")
 	flags.StringVar(&f.power, "power", "equal", "voting power: equal, zipf or comma-separated integers")
 	flags.IntVar(&f.values.InitialRelease, "initial-release", 0, "release and protocol version at genesis (default: the latest, or two below it before a rolling upgrade)")
-	flags.Uint64Var(&f.values.ActivationDelay, "activation-delay", scenario.DefaultActivationDelay, "blocks from readiness to activation")
+	flags.Uint64Var(&f.values.ActivationDelay, "activation-delay", scenario.DefaultActivationDelay, "blocks from readiness to activation; seconds from protocol version 6")
 	flags.Uint64Var(&f.values.BlockIntervalMs, "block-interval-ms", scenario.DefaultBlockIntervalMs, "block interval in milliseconds")
+	flags.StringSliceVar(&f.values.Regions, "regions", nil, "comma-separated regions, which the validators take in turn (default: those of --hosts)")
+	flags.StringVar((*string)(&f.values.RegionPolicy), "region-policy", "", "what protocol version 6 does with the regions: preferred (default), recorded or ignored")
 }
 
 func (f *scenarioFlags) addEventFlags(flags *pflag.FlagSet) {
@@ -78,6 +80,12 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 	}
 	if f.flags.Changed("block-interval-ms") {
 		plan.BlockIntervalMs = f.values.BlockIntervalMs
+	}
+	if f.flags.Changed("regions") {
+		plan.Regions = f.values.Regions
+	}
+	if f.flags.Changed("region-policy") {
+		plan.RegionPolicy = f.values.RegionPolicy
 	}
 	return plan, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,10 +86,10 @@ func newGovernanceStateCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, state, func(w io.Writer) {
-			fmt.Fprintln(w, "VALIDATOR\tOPERATOR\tPOWER\tGOVERNANCE ACCOUNT")
-			for _, validator := range state.Validators.Validators() {
-				fmt.Fprintf(w, "%s\t%s\t%d of %d\t%s\n", validator.PublicKey, validator.Operator, validator.Power, state.Validators.TotalPower(),
-					state.GovernanceAccounts.FindAccount(validator.PublicKey))
+			fmt.Fprintln(w, "VALIDATOR\tOPERATOR\tPOWER\tGOVERNANCE ACCOUNT\tREGION")
+			for index, validator := range state.Validators.Validators() {
+				fmt.Fprintf(w, "%s\t%s\t%d of %d\t%s\t%s\n", validator.PublicKey, validator.Operator, validator.Power, state.Validators.TotalPower(),
+					state.GovernanceAccounts.FindAccount(validator.PublicKey), cmp.Or(state.Regions.GetName(index), emptyCell))
 			}
 			fmt.Fprintln(w, "\nPARAMETER\tVALUE")
 			for _, parameter := range governance.ListParameters(state.Parameters) {
@@ -96,6 +97,9 @@ func newGovernanceStateCommand() *cobra.Command {
 			}
 			if state.PaymentRetentionMs != 0 {
 				fmt.Fprintf(w, "%s\t%d\n", governance.RetentionParameter, state.PaymentRetentionMs)
+			}
+			if len(state.Regions.Preferred) > 0 {
+				fmt.Fprintf(w, "preferred_regions\t%s\n", strings.Join(state.Regions.Preferred, ","))
 			}
 			fmt.Fprintln(w, "\nASSET\tSCALE\tISSUER")
 			for _, asset := range state.Assets {

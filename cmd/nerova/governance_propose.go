@@ -33,6 +33,13 @@ var actionFlags = []actionFlag{
 	{"burn-frozen", "let the issuer burn an amount of a frozen balance: `CODE:ADDRESS=AMOUNT`; needs protocol version 5", parseAuthorizeBurn},
 }
 
+// regionFlags follow the other actions, and see the validators that those leave.
+type regionFlags struct {
+	assignments []string
+	// preference is nil without the flag.
+	preference *string
+}
+
 type actionArgument struct {
 	flag actionFlag
 	text string
@@ -42,7 +49,7 @@ func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "propose",
 		Short: "Open a proposal, with the approval of the proposing validator",
-		Long: "Open a proposal. Its actions take effect together, in the order of their flags.\n" +
+		Long: "Open a proposal. Its actions take effect together, in the order of their flags, and the regions last.\n" +
 			"VALIDATOR is a public key, at least its first 16 digits, or the name of an operator with one validator.",
 		Example: "  nerova governance propose --home alpha --add-validator echo.toml=1 --remove-validator delta\n" +
 			"  nerova governance propose --home alpha --set-parameter activation_delay=86400",
@@ -56,13 +63,20 @@ func newProposeCommand() *cobra.Command {
 		})
 	}
 	assignments := command.Flags().StringArray("set-parameter", nil, "change a parameter: `NAME=VALUE`")
+	var regions regionFlags
+	command.Flags().StringArrayVar(&regions.assignments, "set-region", nil,
+		"record where a validator, or each of an operator, runs: `VALIDATOR=REGION`; needs protocol version 6")
+	command.Flags().Func("prefer-regions", "let these comma-separated `regions` propose, the first one first; '' ends the preference", func(text string) error {
+		regions.preference = &text
+		return nil
+	})
 	isDryRun := command.Flags().Bool("dry-run", false, "print the actions and warnings, and submit nothing")
 	setGovernanceAction(command, func(signer *governanceSigner, _ []string) error {
 		state, err := governance.FetchState(command.Context(), signer.ledger)
 		if err != nil {
 			return err
 		}
-		actions, err := parseActions(state, arguments, *assignments)
+		actions, err := parseActions(state, arguments, *assignments, regions)
 		if err != nil {
 			return newUsageError("%w", err)
 		}
@@ -78,7 +92,7 @@ func newProposeCommand() *cobra.Command {
 	return command
 }
 
-func parseActions(state governance.State, arguments []actionArgument, assignments []string) (actions []protocol.Action, err error) {
+func parseActions(state governance.State, arguments []actionArgument, assignments []string, regions regionFlags) (actions []protocol.Action, err error) {
 	for _, argument := range arguments {
 		action, err := argument.flag.parse(state, argument.text)
 		if err != nil {
@@ -90,7 +104,9 @@ func parseActions(state governance.State, arguments []actionArgument, assignment
 	if err != nil {
 		return nil, fmt.Errorf("--set-parameter: %w", err)
 	}
-	actions = append(actions, parameterActions...)
+	if actions, err = regions.appendActions(state, append(actions, parameterActions...)); err != nil {
+		return nil, err
+	}
 	if len(actions) == 0 || len(actions) > protocol.MaxProposalActions {
 		return nil, fmt.Errorf("the flags give %d actions, expected 1 to %d", len(actions), protocol.MaxProposalActions)
 	}
@@ -98,6 +114,34 @@ func parseActions(state governance.State, arguments []actionArgument, assignment
 		return nil, err
 	}
 	return actions, nil
+}
+
+func (f regionFlags) appendActions(state governance.State, actions []protocol.Action) ([]protocol.Action, error) {
+	if len(f.assignments) == 0 && f.preference == nil {
+		return actions, nil
+	}
+	changed, err := state.ApplyActions(actions)
+	if err != nil {
+		return nil, err
+	}
+	for _, assignment := range f.assignments {
+		added, err := changed.NewRegionActions(assignment)
+		if err != nil {
+			return nil, fmt.Errorf("--set-region %s: %w", assignment, err)
+		}
+		actions = append(actions, added...)
+	}
+	if f.preference == nil {
+		return actions, nil
+	}
+	if changed, err = state.ApplyActions(actions); err != nil {
+		return nil, err
+	}
+	action, err := changed.NewPreferenceAction(*f.preference)
+	if err != nil {
+		return nil, fmt.Errorf("--prefer-regions: %w", err)
+	}
+	return append(actions, action), nil
 }
 
 // cutPower splits at the last "=", because a path may contain one.

@@ -154,11 +154,11 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 	for assignment, expected := range map[string]string{"delay=1": "is unknown", "activation_delay=7d": "an integer", "readiness_numerator=4": "expected 5 to 6"} {
-		_, err := parseActions(state, nil, []string{assignment})
+		_, err := parseActions(state, nil, []string{assignment}, regionFlags{})
 		require.ErrorContains(t, err, expected)
 	}
 
-	actions, err := parseActions(state, nil, []string{"activation_delay=9"})
+	actions, err := parseActions(state, nil, []string{"activation_delay=9"}, regionFlags{})
 	require.NoError(t, err)
 	state.Parameters.BlockIntervalMs = 400
 	require.Equal(t, "set parameters: block_interval_ms from 400 to 1000, activation_delay from 604800 to 9", state.ReviewActions(actions).Actions[0].Description)

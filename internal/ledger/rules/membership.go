@@ -26,7 +26,8 @@ func (s RegionState) EncodeTo(w *codec.Writer) {
 	s.Next.EncodeTo(w)
 }
 
-func readRegionState(r *codec.Reader) RegionState {
+// ReadRegionState decodes the state value of protocol.KeyRegions, which may be absent.
+func ReadRegionState(r *codec.Reader) RegionState {
 	if r.Len() == 0 {
 		return RegionState{}
 	}

@@ -24,7 +24,7 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		Assets:         loader.loadAssets(),
 		Proposals:      loader.loadProposals(),
 		Proposers:      loadSingleValue(loader, protocol.KeyProposerRecord, election.ReadRecord),
-		Regions:        loadSingleValue(loader, protocol.KeyRegions, readRegionState),
+		Regions:        loadSingleValue(loader, protocol.KeyRegions, ReadRegionState),
 		PaymentPolicy:  loadSingleValue(loader, protocol.KeyPaymentPolicy, protocol.ReadPaymentPolicy),
 	}
 	system.GovernanceAccounts = loadSingleValue(loader, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts)

@@ -33,7 +33,7 @@ var limitedPaths = []string{
 var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
 	keys := map[protocol.Hash]bool{{}: true}
 	for _, kind := range []protocol.KeyKind{
-		protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
+		protocol.KeyRegions, protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
 		protocol.KeyGovernanceAccounts, protocol.KeyPaymentPolicy,
 	} {
 		keys[protocol.ComputeSystemKey(kind)] = true

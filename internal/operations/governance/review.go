@@ -55,6 +55,10 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, protocol.Parameters{})
 	case protocol.SetPaymentRetention:
 		return "set_payment_retention", fmt.Sprintf("set %s to %d", RetentionParameter, action.RetentionMs)
+	case protocol.SetRegion:
+		return "set_region", s.describeRegionChange(action)
+	case protocol.SetPreferredRegions:
+		return "prefer_regions", fmt.Sprintf("set the preferred regions from %q to %q", s.Regions.Preferred, action.Regions)
 	default:
 		panic(fmt.Sprintf("governance: action kind %d has no description", action.Kind()))
 	}

@@ -25,6 +25,7 @@ type State struct {
 	// Version is the protocol version of the next block.
 	Version    protocol.Version       `json:"protocol_version"`
 	Validators *protocol.ValidatorSet `json:"validators"`
+	Regions    protocol.Regions       `json:"regions,omitzero"`
 	Parameters protocol.Parameters    `json:"parameters"`
 	Assets     []protocol.Asset       `json:"assets"`
 	// PaymentRetentionMs is 0 before protocol version 6. It and GovernanceAccounts are set only by FetchState.
@@ -55,6 +56,11 @@ func FetchState(ctx context.Context, ledger *client.Client) (state State, err er
 		}
 		state.PaymentRetentionMs = policy.GetRetentionMs()
 	}
+	if state.Version >= rules.FirstRegionsVersion {
+		if err := state.fetchRegions(ctx, ledger); err != nil {
+			return State{}, err
+		}
+	}
 	state.Assets, err = ledger.GetAssets(ctx)
 	return state, err
 }
@@ -74,12 +80,12 @@ func (s State) previewActions(actions []protocol.Action) (members []protocol.Val
 	if err != nil {
 		return nil, State{}, err
 	}
-	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets}
-	members, assets, parameters, code := v1.PreviewActions(config, system, actions)
+	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets, Regions: rules.RegionState{Next: s.Regions}}
+	preview, code := v1.PreviewActions(config, system, actions)
 	if code != protocol.ResultSucceeded {
 		return nil, State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
 	}
-	return members, State{Version: s.Version, Parameters: parameters, Assets: assets}, nil
+	return preview.Validators, State{Version: s.Version, Regions: preview.Regions, Parameters: preview.Parameters, Assets: preview.Assets}, nil
 }
 
 // FindNewValidators returns the set that actions would install, or nil if they would fail or keep the set.
@@ -94,9 +100,9 @@ func (s State) FindNewValidators(actions []protocol.Action) *protocol.ValidatorS
 func ExplainResultCode(code protocol.ResultCode) string {
 	return map[protocol.ResultCode]string{
 		protocol.ResultInvalidValidatorSet: fmt.Sprintf("a new key is already a validator, a changed key is not one, "+
-			"a power is outside 1 to 2^40, or the set would not have 1 to %d members", protocol.MaxValidators),
+			"a power is outside 1 to 2^40, a region's name is invalid, or the set would not have 1 to %d members", protocol.MaxValidators),
 		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, the asset list is full, or the asset of a new issuer or a burn is not defined",
-		protocol.ResultInvalidParameters: "a parameter is out of range",
+		protocol.ResultInvalidParameters: "a parameter is out of range, or a preferred region has no validator or is listed twice",
 		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
 		protocol.ResultUnauthorized:      "the signing key is no longer a validator or its governance key",
 		protocol.ResultTooManyProposals:  "this validator has too many open proposals: withdraw one",

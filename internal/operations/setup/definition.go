@@ -24,6 +24,9 @@ type Definition struct {
 	Parameters      ParametersDefinition `toml:"parameters"`
 	Operators       []OperatorDefinition `toml:"operators"`
 	Assets          []AssetDefinition    `toml:"assets"`
+	// Regions lists, for each region, its operators or the public keys or peer addresses of its validators.
+	Regions          map[string][]string `toml:"regions"`
+	PreferredRegions []string            `toml:"preferred_regions"`
 }
 
 // ParametersDefinition has every setting that governance can change later.
@@ -73,6 +76,9 @@ func (d *Definition) fillDocument(document *genesis.Document, descriptors []Desc
 	document.VersionDigest, document.Parameters = supported[d.ProtocolVersion-1], d.Parameters.Parameters
 	document.PaymentRetentionMs = d.Parameters.PaymentRetentionMs
 	if document.Validators, err = d.listValidators(descriptors); err != nil {
+		return err
+	}
+	if err := d.assignRegions(document); err != nil {
 		return err
 	}
 	for index, definition := range d.Assets {

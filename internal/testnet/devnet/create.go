@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/signer"
@@ -169,6 +170,12 @@ func (n *Network) buildGenesis() (*genesis.Document, error) {
 	document.PaymentRetentionMs = plan.PaymentRetentionMs
 	for index, validator := range DeriveValidators(plan, n.manifest.Seed) {
 		document.AddValidator(validator.PublicKey, validator.Power, validator.Operator, n.locations[index].formatAddress(peerPortOffset))
+	}
+	if regions := n.buildRegions(); document.Version >= rules.FirstRegionsVersion {
+		for index := range document.Validators {
+			document.Validators[index].Region = regions.GetName(index)
+		}
+		document.PreferredRegions = regions.Preferred
 	}
 	supply, ok := accounts.InitialBalance.Mul(accounts.Accounts)
 	assetSupply, isFillerInRange := supply.Add(protocol.NewAmount(n.manifest.FillerCount))

@@ -56,6 +56,9 @@ func (s *scheduler) addTask(ctx context.Context, dueTime time.Time, queues []int
 func (n *Network) runEvents(ctx context.Context, startTime time.Time) error {
 	tasks := scheduler{lastTasks: map[int]chan struct{}{}}
 	for eventIndex, event := range n.manifest.Scenario.ListEventsInOrder() {
+		if event.Action == scenario.SetBlockInterval { // runGovernance applies it.
+			continue
+		}
 		dueTime := addMilliseconds(startTime, event.AtMs)
 		targets := n.manifest.Scenario.ResolveTarget(event.Target)
 		if event.Action.IsNetworkAction() {

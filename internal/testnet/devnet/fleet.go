@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"nerova.example/ledger/internal/testnet/devnet/ports"
+	"nerova.example/ledger/protocol"
 )
 
 // Role is the job of a machine in a fleet.
@@ -61,7 +62,11 @@ func LoadHosts(path string) ([]Machine, error) {
 		if len(fields) < 2 || len(fields) > 3 || !slices.Contains([]Role{RoleValidator, RoleClient}, Role(fields[1])) {
 			return nil, fmt.Errorf(`%s line %d is %q, expected "HOST validator|client [REGION]"`, path, index+1, line)
 		}
-		machines = append(machines, Machine{Host: fields[0], Role: Role(fields[1]), Region: strings.Join(fields[2:], "")})
+		machine := Machine{Host: fields[0], Role: Role(fields[1]), Region: strings.Join(fields[2:], "")}
+		if err := protocol.ValidateRegionName(machine.Region); err != nil {
+			return nil, fmt.Errorf("%s line %d: %w", path, index+1, err)
+		}
+		machines = append(machines, machine)
 	}
 	return machines, nil
 }

@@ -105,6 +105,7 @@ func (m *merger) addSummary(summary *Summary) {
 		return
 	}
 	m.report.Machines = append(m.report.Machines, summary.MachineReport)
+	m.report.Enactments = append(m.report.Enactments, summary.Enactments...)
 	for _, validator := range summary.Validators {
 		if validator.Index >= 0 && validator.Index < len(m.report.Validators) {
 			m.report.Validators[validator.Index] = validator
@@ -144,7 +145,15 @@ func (m *merger) buildReport(options MergeOptions) *Report {
 	}
 	slices.SortFunc(m.timings, func(a, b *breakdown.Validator) int { return cmp.Compare(a.Index, b.Index) })
 	document := m.reference.Genesis
-	report.Limit = breakdown.ComputeLimit(document.Checkpoint().NextValidators, m.timings, float64(document.Parameters.BlockIntervalMs))
+	minIntervalMs := document.Parameters.BlockIntervalMs
+	for _, enactment := range report.Enactments {
+		minIntervalMs = min(minIntervalMs, cmp.Or(enactment.BlockIntervalMs, minIntervalMs))
+	}
+	report.Limit = breakdown.ComputeLimit(document.Checkpoint().NextValidators, m.timings, float64(minIntervalMs))
 	report.computePhases(breakdown.GroupByHeight(m.timings))
+	for index := range report.Phases {
+		phase := &report.Phases[index]
+		phase.BlockIntervalMs = findBlockIntervalMs(document.Parameters.BlockIntervalMs, report.Enactments, phase.StartMs+phase.DurationMs/2)
+	}
 	return report
 }

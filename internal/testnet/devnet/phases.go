@@ -22,6 +22,8 @@ const (
 type PhaseReport struct {
 	loadgen.PhaseSummary
 	StartMs int64 `json:"start_ms"`
+	// BlockIntervalMs is the parameter in the middle of the phase.
+	BlockIntervalMs uint64 `json:"block_interval_ms"`
 	// Goodput is the number of client transactions committed per second.
 	Goodput float64 `json:"goodput"`
 	// WorstGoodput is the lowest over any 10 s within the phase, or Goodput if it is shorter.

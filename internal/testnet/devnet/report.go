@@ -18,11 +18,13 @@ type Report struct {
 	// FailedRounds is the sum of the rounds in which the blocks committed.
 	FailedRounds uint64       `json:"failed_rounds"`
 	Activations  []Activation `json:"activations"`
+	// Enactments lists the runner's proposals.
+	Enactments []Enactment `json:"enactments,omitempty"`
 	loadgen.Summary
 	checker.Verdict
 	// Phases extends and hides loadgen.Summary.Phases.
 	Phases []PhaseReport `json:"phases,omitempty"`
-	// Limit is nil if the measured links connect no quorum.
+	// Limit is nil if the measured links connect no quorum. It assumes the shortest block interval of the run.
 	Limit      *breakdown.Limit  `json:"limit,omitempty"`
 	Validators []ValidatorReport `json:"validators"`
 	Machines   []MachineReport   `json:"machines"`

@@ -170,6 +170,7 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
 
 	endTime := addMilliseconds(r.startTime, max(r.Trace.DurationMs, r.Scenario.GetEndMs()))
+	finishGovernance := r.startGovernance(ctx, endTime)
 	if r.Control != nil {
 		endTime, share.Stop = r.startTime, r.startControl()
 		defer func() { <-share.Stop }()
@@ -179,6 +180,7 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 		r.summary.addFailure(r.sendLoad(ctx, share))
 	}
 	r.summary.addFailure(<-eventsErr)
+	finishGovernance()
 	r.summary.addFailure(sleepUntil(ctx, endTime))
 	stopSampling()
 	r.summary.Usage = machineUsage.computeUsage(r.startTime, r.Trace)

@@ -38,7 +38,7 @@ type scraper struct {
 
 // startScrapers returns a function that ends them. Their results are complete when it returns.
 func (r *runner) startScrapers(ctx context.Context) (stop func()) {
-	expectedHeightCount := r.Trace.DurationMs / int64(r.network.Genesis.Parameters.BlockIntervalMs)
+	expectedHeightCount := r.Scenario.EstimateBlockCount(r.Trace.DurationMs)
 	for _, v := range r.network.validators {
 		r.scrapers = append(r.scrapers, &scraper{validator: v, startTime: r.startTime, expectedHeightCount: expectedHeightCount})
 	}

@@ -48,6 +48,7 @@ type Summary struct {
 	EndMs int64 `json:"end_ms,omitempty"`
 
 	// The following fields come from a machine that sent load.
+	Enactments []Enactment             `json:"enactments,omitempty"`
 	Statistics *loadgen.Statistics     `json:"statistics,omitempty"`
 	History    *checker.HistorySummary `json:"history,omitempty"`
 }

@@ -45,7 +45,7 @@ const (
 	Repair      Action = "repair"
 )
 
-var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk, Repair}
+var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk, Repair, SetBlockInterval}
 
 // IsNetworkAction reports whether the action changes links instead of processes.
 func (a Action) IsNetworkAction() bool { return a == Partition || a == CutLinks || a == Heal }
@@ -57,11 +57,14 @@ type Scenario struct {
 	Power      Power `json:"power"`
 	// InitialRelease is also the protocol version of genesis.
 	InitialRelease int `json:"initial_release"`
-	// ActivationDelay is in blocks.
+	// ActivationDelay is in blocks, or in seconds with an InitialRelease of 6 or later.
 	ActivationDelay uint64 `json:"activation_delay"`
 	BlockIntervalMs uint64 `json:"block_interval_ms"`
 	// PaymentRetentionMs, unless it is 0, replaces the default. It needs an InitialRelease of 6 or later.
 	PaymentRetentionMs uint64 `json:"payment_retention_ms,omitempty"`
+	// Regions, unless empty, puts validator i into region Regions[i % len(Regions)], in place of that of its machine.
+	Regions      []string     `json:"regions,omitempty"`
+	RegionPolicy RegionPolicy `json:"region_policy,omitempty"`
 	// Binaries replaces the binary of a release. A relative path is relative to
 	// the release directory.
 	Binaries map[int]string `json:"binaries,omitempty"`
@@ -81,11 +84,13 @@ type Event struct {
 	Release int    `json:"release,omitempty"`
 	// Binary replaces the binary of Release for the targets of this upgrade only.
 	Binary string `json:"binary,omitempty"`
-	Target Target `json:"target"`
+	Target Target `json:"target,omitzero"`
 	// Peers are the other ends of the links that cut_links cuts.
 	Peers Target `json:"peers,omitzero"`
 	// IsOneWay limits cut_links to the traffic from Target to Peers.
 	IsOneWay bool `json:"one_way,omitempty"`
+	// BlockIntervalMs belongs to set_block_interval.
+	BlockIntervalMs uint64 `json:"block_interval_ms,omitempty"`
 }
 
 // Target selects the listed validators and all validators of the listed operators.

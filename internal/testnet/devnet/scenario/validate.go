@@ -21,6 +21,7 @@ func (s *Scenario) Validate() error {
 		checkRange("operators", s.Operators, 1, s.Validators),
 		checkRange("initial_release", s.InitialRelease, 1, LatestRelease),
 		s.validatePower(),
+		s.validateRegions(),
 	); err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func (s *Scenario) Validate() error {
 		}
 	}
 	for index, event := range s.Events {
-		if err := cmp.Or(validateAction(event), s.validateTargets(event)); err != nil {
+		if err := s.validateEvent(event); err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
 		}
 	}
