@@ -40,6 +40,8 @@ const (
 	DomainAsset        Domain = 33
 	// DomainPaymentContents exists from protocol version 6.
 	DomainPaymentContents Domain = 34
+	DomainBatch           Domain = 40
+	DomainBatchPayload    Domain = 41
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -114,7 +114,7 @@ func (f *fixture) proposeTransfer() protocol.Hash {
 	require.NoError(f.t, f.replica.config.Pool.Add(f.node.SignTransfer(1), nil))
 	f.answerHandshake("v1", "v2")
 	f.runFor(500 * time.Millisecond)
-	index := slices.IndexFunc(f.sent, func(message wire.Message) bool { return message.Kind() == wire.KindProposal })
+	index := slices.IndexFunc(f.sent, func(message wire.Message) bool { return message.Kind().WithoutRanges() == wire.KindProposal })
 	require.NotEqual(f.t, -1, index, "no proposal was sent")
 	return f.sent[index].(wire.Proposal).Vote.BlockHash
 }

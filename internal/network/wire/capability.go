@@ -32,6 +32,8 @@ const (
 	CapabilityFollowerStatus transport.Capabilities = 1 << 10
 	// CapabilityHeartbeats means that a validator also uses collectors in a smaller set with short blocks, and then sends heartbeats.
 	CapabilityHeartbeats transport.Capabilities = 1 << 11
+	// CapabilityLanes means that a validator carries transactions in lanes, as protocol version 6 requires.
+	CapabilityLanes transport.Capabilities = 1 << 12
 )
 
 // baseCapabilities are those of release 4. The transport refuses earlier releases, so every correct peer offers them.
@@ -47,6 +49,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityLinkQueries:      5,
 	CapabilityCollectors:       5,
 	CapabilityFollowerStatus:   5,
+	CapabilityLanes:            6,
 	CapabilityHeartbeats:       6,
 }
 
@@ -77,6 +80,17 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindLinkQuery: CapabilityLinkQueries,
 
 	KindFollowerStatus: CapabilityFollowerStatus,
+
+	KindLaneForward:          CapabilityLanes,
+	KindBatch:                CapabilityLanes,
+	KindBatchRequest:         CapabilityLanes,
+	KindBatchUnavailable:     CapabilityLanes,
+	KindBatchAcknowledgement: CapabilityLanes,
+	KindTips:                 CapabilityLanes,
+	KindPrefix:               CapabilityLanes,
+	KindRangeProposal:        CapabilityLanes,
+	KindRangeOutline:         CapabilityLanes,
+	KindRangeVotes:           CapabilityLanes,
 }
 
 // GetOfferedCapabilities returns what a node of release offers to its peers.

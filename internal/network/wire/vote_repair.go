@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -46,21 +48,28 @@ type Votes struct {
 }
 
 // Kind implements Message.
-func (Votes) Kind() Kind { return KindVotes }
+func (m Votes) Kind() Kind {
+	if slices.ContainsFunc(m.Proposals, Proposal.hasRanges) {
+		return KindRangeVotes
+	}
+	return KindVotes
+}
 
 // EncodeTo implements Message.
 func (m Votes) EncodeTo(w *codec.Writer) {
 	codec.WriteList(w, m.Votes)
-	codec.WriteList(w, m.Proposals)
+	w.Uint32(uint32(len(m.Proposals)))
+	for _, proposal := range m.Proposals {
+		writeProposal(w, proposal, m.Kind() == KindRangeVotes)
+	}
 	writeOptional(w, m.Certificate)
 }
 
-func readVotes(r *codec.Reader) Message {
+func readVotes(r *codec.Reader, usesRanges bool) Votes {
 	return Votes{
 		Votes: codec.ReadList(r, 3*protocol.MaxValidators, protocol.SignatureSize, protocol.ReadVote),
 		Proposals: codec.ReadList(r, MaxRepairedProposalCount, protocol.SignatureSize, func(r *codec.Reader) Proposal {
-			proposal, _ := readProposal(r).(Proposal)
-			return proposal
+			return readProposal(r, usesRanges)
 		}),
 		Certificate: readOptional(r, protocol.ReadCertificate),
 	}

@@ -45,7 +45,23 @@ func buildSamples(tb testing.TB) []wire.Message {
 	require.NoError(tb, err)
 	transition := protocol.CertifiedHeader{Header: protocol.Header{Height: 5, NextValidatorsHash: validators.Hash()}, Certificate: certificate}
 	route := wire.ArchiveRoute{Archive: wire.ArchiveID{Operator: "a", PublicKey: key.PublicKey()}, Path: []protocol.PublicKey{{2}}, Nonce: protocol.Hash{3}}
+	position := wire.Position{Lane: wire.LaneID{Term: 1, Owner: 2, Nonce: 3}, Sequence: 4}
+	ranges := wire.Ranges{{Position: position, Count: 2, Tip: protocol.Hash{5}}, {Position: wire.Position{Lane: position.Lane, Sequence: 5}, Count: 1}}
+	rangeProposal := wire.Proposal{Vote: proposal, Header: header, Contents: wire.Contents{Ranges: ranges, Excluded: wire.Bitmap{5}}}
+	packedList := wire.PackedList{Data: packed, Transactions: transactions, Hints: []sigverify.Hints{nil}}
+	batch := wire.NewBatch(wire.BatchHeader{Position: position, Previous: protocol.Hash{6}, Settled: 1, FillsWindow: true, Relays: []uint16{7, 8}}, packedList)
+	batch.Signature[0] = 9
 	return []wire.Message{
+		wire.LaneForward{Term: 1, PackedList: packedList},
+		batch,
+		wire.BatchRequest{Position: position, Hash: protocol.Hash{5}},
+		wire.BatchUnavailable{Position: position},
+		wire.BatchAcknowledgement{Position: position, BacklogMs: 5},
+		wire.Tips{Height: 5, Positions: []wire.Position{position}},
+		wire.Prefix{Height: 5, ParentHash: protocol.Hash{6}, Ranges: ranges},
+		rangeProposal,
+		wire.Outline{Height: 5, Round: 1, TimeMs: 2, NextVersion: 3, TransactionCount: 4, Contents: rangeProposal.Contents},
+		wire.Votes{Votes: []protocol.Vote{prevote}, Proposals: []wire.Proposal{rangeProposal}, Certificate: &certificate},
 		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
 		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
 		wire.LinkStates{States: []wire.LinkState{{Origin: 1, Sequence: 2, ProcessKey: [32]byte{3}, Capabilities: 4, Missing: []wire.NodeID{5, 6}, Signature: protocol.Signature{7}}}},

@@ -19,6 +19,7 @@ var networkDomains = []protocol.Domain{
 	protocol.DomainPeerAddress,
 	protocol.DomainLinkState,
 	protocol.DomainNotice,
+	protocol.DomainBatch,
 }
 
 // maintenanceKinds are those of the transactions that a node submits by itself. None lets its signer choose a payee.

@@ -252,7 +252,7 @@ func echoVote(p *process, source *host, message wire.Message) bool {
 }
 
 func proposeOutOfTurn(p *process, _ *host, message wire.Message) bool {
-	return message.Kind() == wire.KindProposal && p.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
+	return message.Kind().WithoutRanges() == wire.KindProposal && p.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
 }
 
 // drawByzantineTurn selects about one of the Byzantine hosts that react to a broadcast.
@@ -295,7 +295,7 @@ func complainFalsely(p *process, _ *host, message wire.Message) bool {
 // signalFalsely withdraws the validator's readiness, or signals rules that no release has.
 func signalFalsely(p *process, _ *host, message wire.Message) bool {
 	s := p.simulation
-	if message.Kind() != wire.KindProposal || !p.drawByzantineTurn() || !p.getAttackStream().drawBool(20) {
+	if message.Kind().WithoutRanges() != wire.KindProposal || !p.drawByzantineTurn() || !p.getAttackStream().drawBool(20) {
 		return false
 	}
 	committed, _ := s.ledger.system.FindSignal(p.host.key.PublicKey())

@@ -26,7 +26,7 @@ var (
 
 // canCarryProposal includes the reply to a request for missing votes.
 func canCarryProposal(message wire.Message) bool {
-	return message.Kind() == wire.KindProposal || message.Kind() == wire.KindVotes
+	return message.Kind().WithoutRanges() == wire.KindProposal || message.Kind().WithoutRanges() == wire.KindVotes
 }
 
 // abandonOutline claims a small block, and lets the round fail.

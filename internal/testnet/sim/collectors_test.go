@@ -133,7 +133,7 @@ func TestEarlierReleasesGetDirectVotesBesideCollectors(t *testing.T) {
 				bundleCount++
 				require.Equal(t, release.Number, min(source.build.release, destination.build.release))
 			}
-			return message.Kind() == wire.KindVotes || message.Kind() == wire.KindBlock
+			return message.Kind().WithoutRanges() == wire.KindVotes || message.Kind() == wire.KindBlock
 		}
 		requireBlockEverySecond(t, s, 10)
 		require.Positive(t, bundleCount)

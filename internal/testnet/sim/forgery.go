@@ -13,7 +13,7 @@ import (
 // forgeProposals replaces a proposal with one or two others, which ignore any lock.
 func forgeProposals(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
-	if message.Kind() == wire.KindOutline {
+	if message.Kind().WithoutRanges() == wire.KindOutline {
 		return true // sendForgedProposal sends its own.
 	}
 	original, isProposal := message.(wire.Proposal)

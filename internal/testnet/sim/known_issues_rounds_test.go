@@ -28,7 +28,7 @@ func TestLateCertificateDoesNotSplitTheLeaderlessRound(t *testing.T) {
 				s := t.newSimulation(t.seed*uint64(len(longestGaps[index]))+uint64(offset), scenario.plan)
 				s.dropsMessage = func(_, _ *host, message wire.Message) bool {
 					vote, _ := extractVote(message)
-					isLost := vote.Type == protocol.VotePrevote && vote.Round < 2 || message.Kind() == wire.KindVotes
+					isLost := vote.Type == protocol.VotePrevote && vote.Round < 2 || message.Kind().WithoutRanges() == wire.KindVotes
 					return isLost && s.now >= scenarioStart && s.ledger.header.Height%lossPeriod == 0
 				}
 				s.runTicksUntil(scenarioStart)

@@ -40,7 +40,7 @@ func TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet(t *testing.T) {
 		}
 		s.dropsMessage = func(_, destination *host, message wire.Message) bool {
 			vote, _ := extractVote(message)
-			return destination.index == 3 && (vote.Type == protocol.VotePrecommit || slices.Contains([]wire.Kind{wire.KindBlock, wire.KindVotes}, message.Kind()))
+			return destination.index == 3 && (vote.Type == protocol.VotePrecommit || slices.Contains([]wire.Kind{wire.KindBlock, wire.KindVotes}, message.Kind().WithoutRanges()))
 		}
 		for isLastHeight() {
 			s.runTick()

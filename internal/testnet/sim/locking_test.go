@@ -34,7 +34,7 @@ func TestLockedValidatorPrevotesNoOtherBlock(t *testing.T) {
 				}
 				return source.index == 0 || destination.index == 3
 			}
-			return message.Kind() == wire.KindVotes || vote.Type == protocol.VoteTimeout && source.index == 0
+			return message.Kind().WithoutRanges() == wire.KindVotes || vote.Type == protocol.VoteTimeout && source.index == 0
 		}
 		s.runTicksUntil(endAt)
 

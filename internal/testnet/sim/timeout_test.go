@@ -29,7 +29,9 @@ func dropVotesUntil(s *simulation, endAt time.Duration, isLost func(source, dest
 }
 
 // isRepair reports whether message has copies of votes, which would undo the loss of the originals.
-func isRepair(message wire.Message) bool { return unwrapPacket(message).Kind() == wire.KindVotes }
+func isRepair(message wire.Message) bool {
+	return unwrapPacket(message).Kind().WithoutRanges() == wire.KindVotes
+}
 
 func TestNearQuorumWaitsForTheLastPrevote(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
