@@ -54,6 +54,22 @@ const (
 	ResultTooOld ResultCode = 21
 	// ResultTooNew means that the creation time is more than MaxCreationLeadMs after the block time.
 	ResultTooNew ResultCode = 22
+	// ResultHoldReserved, ResultHoldSettled, ResultHoldRejected and ResultHoldExpired mean that an earlier transaction has
+	// reserved this hold, and name its state. A hold counts as expired once the block time exceeds its deadline.
+	ResultHoldReserved ResultCode = 23
+	ResultHoldSettled  ResultCode = 24
+	ResultHoldRejected ResultCode = 25
+	ResultHoldExpired  ResultCode = 26
+	// ResultUnknownHold means that the payer has no record of a hold with this ID and these terms.
+	ResultUnknownHold ResultCode = 27
+	// ResultHoldNotDue means that an expiry precedes the deadline.
+	ResultHoldNotDue ResultCode = 28
+	// ResultInvalidDeadline means that the deadline of a new hold has passed, or lies too far beyond its duration.
+	ResultInvalidDeadline ResultCode = 29
+	// ResultUnknownOriginal means that no record shows a transfer or a settled hold with which the payer paid the returning account.
+	ResultUnknownOriginal ResultCode = 30
+	// ResultReturnExceeded means that the returns of a payment would exceed its amount.
+	ResultReturnExceeded ResultCode = 31
 )
 
 var resultNames = [...]string{
@@ -80,6 +96,15 @@ var resultNames = [...]string{
 	ResultAccountRequired:     "account_required",
 	ResultTooOld:              "too_old",
 	ResultTooNew:              "too_new",
+	ResultHoldReserved:        "hold_reserved",
+	ResultHoldSettled:         "hold_settled",
+	ResultHoldRejected:        "hold_rejected",
+	ResultHoldExpired:         "hold_expired",
+	ResultUnknownHold:         "unknown_hold",
+	ResultHoldNotDue:          "hold_not_due",
+	ResultInvalidDeadline:     "invalid_deadline",
+	ResultUnknownOriginal:     "unknown_original",
+	ResultReturnExceeded:      "return_exceeded",
 }
 
 func (c ResultCode) String() string {

@@ -38,15 +38,17 @@ const (
 	KeyAccountFlags KeyKind = 22
 	// KeyPaymentPolicy has at most one entry, at ComputeSystemKey, from protocol version 6.
 	KeyPaymentPolicy KeyKind = 23
+	// KeyHoldDeadline exists from protocol version 6.
+	KeyHoldDeadline KeyKind = 24
 )
 
 // accountFlagsKeyPrefix starts every key of KeyAccountFlags. Each payment with an ID reads
 // one, and a subtree of their own stays cached where pages among the balances would not.
 const accountFlagsKeyPrefix = "\xff\xff\xff\xfe"
 
-// IsAccountSettingsKey reports whether key lies at the end of the state, among the flags and the signers of all accounts.
+// IsAccountSettingsKey reports whether key lies at the end of the state, among the deadlines of holds and the flags and signers of all accounts.
 func IsAccountSettingsKey(key *Hash) bool {
-	return string(key[:len(accountFlagsKeyPrefix)]) >= accountFlagsKeyPrefix
+	return string(key[:len(DeadlineKeyPrefix)]) >= DeadlineKeyPrefix
 }
 
 // RecordKeySuffix ends the state key of every payment record, from protocol version 6. Any
@@ -57,8 +59,8 @@ const RecordKeySuffix = "payment record\x00\x06"
 type keyPreimage struct {
 	bytes [63]byte
 	size  uint8
-	// isRecord replaces the end of the key by RecordKeySuffix.
-	isRecord bool
+	// isRecord replaces the end of the key by RecordKeySuffix, and isHeld by heldKeySuffix.
+	isRecord, isHeld bool
 }
 
 func (p *keyPreimage) encode(kind KeyKind, identifier [][]byte) {
@@ -77,6 +79,10 @@ func (p *keyPreimage) convertToKey(hash *Hash) {
 		copy(hash[:], SignersKeyPrefix)
 	case kind == KeyAccountFlags:
 		copy(hash[:], accountFlagsKeyPrefix)
+	case kind == KeyHoldDeadline:
+		convertToDeadlineKey(hash, p.bytes[1:])
+	case p.isHeld:
+		*hash = FindHeldKey(*hash)
 	case p.isRecord:
 		copy(hash[HashSize-len(RecordKeySuffix):], RecordKeySuffix)
 	}

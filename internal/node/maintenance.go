@@ -74,6 +74,7 @@ func (n *Node) startMaintenance() {
 	})
 	n.repeatUntilStopped(time.Second, n.stopForStateDamage)
 	n.repeatUntilStopped(recordSweepInterval, n.maintenance.pruner.pruneRecords)
+	n.loop.workers.Go(func() { n.expireHolds(n.loop.lifetime, n.maintenance.pruner.signer.PublicKey()) })
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()
 	n.loop.workers.Go(func() {

@@ -6,6 +6,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
@@ -16,7 +17,7 @@ import (
 type readFunc func(d *Decoder, r *codec.Reader) Payment
 
 // readers has the operations of accounts, each of which can be delegated.
-var readers = addRecordedReaders(map[protocol.Format]readFunc{
+var readers = addHoldReaders(addRecordedReaders(map[protocol.Format]readFunc{
 	protocol.Transfer{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
 		return d.newCredit("transfer", &d.sender, protocol.ReadTransfer(r))
 	},
@@ -67,7 +68,7 @@ var readers = addRecordedReaders(map[protocol.Format]readFunc{
 		burn := account.ReadBurnFrozen(r)
 		return Payment{Kind: "burn_frozen", Legs: []Leg{{From: &burn.Holder, Asset: burn.Asset, Amount: burn.Amount}}}
 	},
-})
+}))
 
 // delegatedFormats wrap an operation of readers.
 var delegatedFormats = []protocol.Format{account.Delegated{}.Format(), {Version: 5, Kind: account.KindDelegated}, {Version: 6, Kind: account.KindDelegated}}
@@ -99,7 +100,7 @@ func findReader(format protocol.Format) readFunc {
 func readDelegated(d *Decoder, r *codec.Reader) Payment {
 	var format protocol.Format
 	d.sender, format = account.ReadDelegatedPrefix(r)
-	if read := readers[format]; read != nil {
+	if read := readers[format]; read != nil && format != (hold.Expire{}).Format() {
 		return read(d, r)
 	}
 	r.Failf("kind %d of protocol version %d cannot be delegated", format.Kind, format.Version)

@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 )
@@ -32,7 +33,7 @@ func (l Leg) Credits(address protocol.Address) bool { return l.To != nil && *l.T
 
 // Payment is what a transaction moves if it succeeds.
 type Payment struct {
-	// Kind is "transfer", "mint", "burn", "burn_frozen" or "settlement", or else names an
+	// Kind is "transfer", "mint", "burn", "burn_frozen", "settlement", "settle" or "return", or else names an
 	// operation that has no legs.
 	Kind      string
 	Legs      []Leg
@@ -43,10 +44,10 @@ type Payment struct {
 	ID            string
 	MessageDigest protocol.Hash
 	CreatedMs     uint64
-	// HasRecordFormat means that this is a payment or a cancel of protocol version 6.
+	// HasRecordFormat means that this is a payment, a cancel or an operation on a hold of protocol version 6.
 	HasRecordFormat bool
 	// Account is the account for which the signers act, and to which Key belongs.
-	// It is the lowest debited address in a settlement with an ID, and zero in the operations of validators.
+	// It is the lowest debited address in a settlement with an ID, and zero in an expiry and the operations of validators. See also EndsHold.
 	Account protocol.Address
 	// NewSigners is nil unless Kind is "set_signers".
 	NewSigners *protocol.SignerSet
@@ -54,6 +55,14 @@ type Payment struct {
 	Restriction *Restriction
 	// Migration is nil unless Kind is "migrate".
 	Migration *record.Migrate
+	// Hold is nil unless Kind is "reserve", "settle", "reject" or "expire". ID, Reference and MessageDigest are then those of the hold.
+	Hold *hold.Hold
+	// Preimage is that of the hash lock in a settlement of a hold.
+	Preimage []byte
+	// Original is nil unless Kind is "return".
+	Original *hold.Original
+	// Reason is optional in a rejection and a return.
+	Reason string
 }
 
 // Restriction names the payments that an issuer blocks or allows.
@@ -63,8 +72,11 @@ type Restriction struct {
 	Holder *protocol.Address
 }
 
-// Involves reports whether any leg debits or credits the account.
+// Involves reports whether any leg debits or credits the account, or it is a party to the hold.
 func (p Payment) Involves(address protocol.Address) bool {
+	if p.Hold != nil {
+		return slices.Contains(p.Hold.ListParties(), address)
+	}
 	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(address) || leg.Credits(address) })
 }
 
@@ -74,8 +86,11 @@ func (p Payment) MatchesFilter(reference, id string) bool {
 	return (reference == "" || p.Reference == reference) && (id == "" || p.Key == record.DeriveKey(id))
 }
 
-// ListAssets returns the asset of each leg, or that of the restriction.
+// ListAssets returns the asset of each leg, or that of the hold or the restriction.
 func (p Payment) ListAssets() (assets []protocol.AssetID) {
+	if p.Hold != nil {
+		return []protocol.AssetID{p.Hold.Asset}
+	}
 	if p.Restriction != nil {
 		return []protocol.AssetID{p.Restriction.Asset}
 	}
@@ -90,6 +105,7 @@ type Decoder struct {
 	reader            codec.Reader
 	sender, recipient protocol.Address
 	legs              [1]Leg
+	hold              hold.Hold
 }
 
 // Decode interprets the payload of body, which must have a signer.

@@ -22,8 +22,11 @@ func NewRecorded(operation protocol.Operation, details record.Details) (record.P
 	return record.Payment{Operation: operation, Details: details}, details.Validate()
 }
 
-// ComputeDigest returns what the record of p.ID holds if p has paid it. p must be a transfer, mint, burn or settlement.
+// ComputeDigest returns what the record of p.ID holds if p has paid it. p must be a transfer, mint, burn, settlement or return.
 func (p Payment) ComputeDigest() record.Digest {
+	if p.Original != nil {
+		return p.buildReturn().ComputeDigest(p.Account)
+	}
 	operation := p.BuildOperation()
 	details := record.Details{ID: p.ID, Reference: p.Reference, MessageDigest: p.MessageDigest}
 	return record.ComputeDigest(&p.Account, operation.Format().Kind, codec.Encode(operation), &details)

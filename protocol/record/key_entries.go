@@ -26,7 +26,7 @@ func DecodeKeyEntries(rangeValue, recordValue []byte) (entries KeyEntries, err e
 // GetStatus returns the status of the key with index in its series, and a height at or before which it was closed.
 func (e *KeyEntries) GetStatus(index uint64) (_ keyed.Status, lastWriteHeight uint64) {
 	switch status := e.Range.GetStatus(index); {
-	case index == 0 && e.Record.Status == StatusPaid:
+	case index == 0 && e.Record.Status.IsConsumed():
 		return keyed.StatusConsumed, e.Record.Height
 	case index == 0 && e.Record.Status == StatusCanceled && status == keyed.StatusOpen:
 		return keyed.StatusCanceled, e.Record.Height

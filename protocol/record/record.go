@@ -19,7 +19,18 @@ const (
 	StatusAbsent   Status = 0
 	StatusPaid     Status = 1
 	StatusCanceled Status = 2
+	// The others are those of a hold.
+	StatusReserved Status = 3
+	StatusSettled  Status = 4
+	StatusRejected Status = 5
+	StatusExpired  Status = 6
 )
+
+// IsHold reports whether a reservation has used the ID.
+func (s Status) IsHold() bool { return s >= StatusReserved }
+
+// IsConsumed reports whether a payment or a reservation has used the ID, whatever became of the hold.
+func (s Status) IsConsumed() bool { return s == StatusPaid || s.IsHold() }
 
 // Digest identifies the contents of a payment. A collision, with which a payer could
 // prove a payment that it never made, costs 2^96 hashes.
@@ -40,24 +51,44 @@ func ComputeDigest(account *protocol.Address, kind protocol.Kind, payload []byte
 	return Digest(hash[:])
 }
 
-// isDated is the only bit of the second byte of a Record.
-const isDated = 1
+// The bits of the second byte of a Record.
+const (
+	isDated = 1 << iota
+	hasReturns
+)
 
 // Record is the state value of a closed payment ID. The zero value is an absent entry.
 type Record struct {
 	Status Status
-	// Height is that of the transaction that wrote the record.
+	// Height is that of the transaction that set Status.
 	Height uint64
 	// Digest is zero unless Status is StatusPaid.
 	Digest Digest
 	// CreatedMs and RetainedUntilMs are 0 in a permanent record.
 	CreatedMs, RetainedUntilMs uint64
+	// ReturnedAmount is the total of the returns of a transfer or a settled hold.
+	ReturnedAmount protocol.Amount
+	// SettledAmount is 0 unless Status is StatusSettled, and Reason is empty unless it is StatusRejected.
+	SettledAmount protocol.Amount
+	Reason        string
+	// HoldContents is nil unless Status.IsHold; see hold.DecodeContents. It aliases the state value.
+	HoldContents []byte
+}
+
+func (r *Record) computeFlags() (flags uint8) {
+	if r.CreatedMs != 0 {
+		flags |= isDated
+	}
+	if !r.ReturnedAmount.IsZero() {
+		flags |= hasReturns
+	}
+	return flags
 }
 
 // EncodeTo implements codec.Encoder.
 func (r Record) EncodeTo(w *codec.Writer) {
 	w.Uint8(uint8(r.Status))
-	w.Bool(r.CreatedMs != 0)
+	w.Uint8(r.computeFlags())
 	w.Uint64(r.Height)
 	if r.Status == StatusPaid {
 		w.Fixed(r.Digest[:])
@@ -66,6 +97,16 @@ func (r Record) EncodeTo(w *codec.Writer) {
 		w.Uint64(r.CreatedMs)
 		w.Uint64(r.RetainedUntilMs)
 	}
+	if !r.ReturnedAmount.IsZero() {
+		r.ReturnedAmount.EncodeTo(w)
+	}
+	if r.Status == StatusSettled {
+		r.SettledAmount.EncodeTo(w)
+	}
+	if r.Status == StatusRejected {
+		w.ShortBytes([]byte(r.Reason))
+	}
+	w.Fixed(r.HoldContents)
 }
 
 // Decode decodes the state value at ComputeStateKey, which is nil if absent.
@@ -79,23 +120,35 @@ func Decode(value []byte) (Record, error) {
 func readRecord(r *codec.Reader) Record {
 	status, flags := Status(r.Uint8()), r.Uint8()
 	record := Record{Status: status, Height: r.Uint64()}
-	if status == StatusPaid && flags <= isDated {
+	if status == StatusPaid {
 		r.Fill(record.Digest[:])
-	} else if status != StatusCanceled || flags != 0 {
-		r.Failf("payment record has the undefined status %d or flags %d", status, flags)
 	}
-	if flags == isDated {
-		if record.CreatedMs, record.RetainedUntilMs = r.Uint64(), r.Uint64(); record.CreatedMs == 0 {
-			r.Failf("dated payment record has creation time 0")
-		}
+	if flags&isDated != 0 {
+		record.CreatedMs, record.RetainedUntilMs = r.Uint64(), r.Uint64()
+	}
+	if flags&hasReturns != 0 {
+		record.ReturnedAmount = protocol.ReadAmount(r)
+	}
+	if status == StatusSettled {
+		record.SettledAmount = protocol.ReadPositiveAmount(r)
+	}
+	if status == StatusRejected {
+		record.Reason = string(r.ShortBytes())
+	}
+	if status.IsHold() {
+		record.HoldContents = r.Fixed(max(1, r.Len()))
+	}
+	canHaveReturns := status == StatusPaid || status == StatusSettled
+	if status == StatusAbsent || status > StatusExpired || flags != record.computeFlags() || status == StatusCanceled && flags != 0 || flags&hasReturns != 0 && !canHaveReturns {
+		r.Failf("payment record has the undefined status %d or flags %d", status, flags)
 	}
 	return record
 }
 
 // FindLastRetainedMs returns the last block time at which a Prune leaves the record under policy.
-// The record outlives the watermark, so a repetition finds the one or fails at the other.
+// The record outlives the watermark, so a repetition finds the one or fails at the other. That of a reserved hold is never pruned.
 func (r *Record) FindLastRetainedMs(policy protocol.PaymentPolicy) (timeMs uint64, isPrunable bool) {
-	return max(r.RetainedUntilMs, policy.FindLastPayableMs(r.CreatedMs)), r.CreatedMs != 0
+	return max(r.RetainedUntilMs, policy.FindLastPayableMs(r.CreatedMs)), r.CreatedMs != 0 && r.Status != StatusReserved
 }
 
 // Locator is the part of a record's state key before protocol.RecordKeySuffix.

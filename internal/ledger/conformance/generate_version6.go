@@ -16,7 +16,7 @@ func generateRecordOperation(g *generator) *protocol.Transaction {
 	if g.drawIndex(4) == 0 {
 		transfer = g.drawTransfer()
 	}
-	switch g.drawIndex(16) {
+	switch g.drawIndex(20) {
 	case 0:
 		return g.SignOperation(record.Payment{Operation: protocol.Mint(transfer), Details: details}, payer)
 	case 1:
@@ -37,6 +37,8 @@ func generateRecordOperation(g *generator) *protocol.Transaction {
 	case 7:
 		key := record.ComputeStateKey(payer.PublicKey().Address(), details.SelectKey().Series)
 		return g.SignOperation(record.Prune{Records: []record.Locator{record.Locator(key[:])}}, DeriveValidatorKey(g.drawIndex(5)))
+	case 8, 9, 10, 11:
+		return generateHoldOperation(g)
 	default:
 		return g.SignOperation(record.Payment{Operation: transfer, Details: details}, payer)
 	}

@@ -1,5 +1,5 @@
 // Package conservation checks that a block neither creates nor destroys money:
-// for each asset, the balances change by as much as the supply.
+// for each asset, the available and the held balances together change by as much as the supply.
 //
 // It shares no code with the rules that it checks. It takes the asset of each
 // state key from the signed transactions, the old values from the state store,

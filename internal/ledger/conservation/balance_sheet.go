@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/record"
@@ -74,6 +75,12 @@ func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Paym
 		s.nameAmount(keys, leg.From, leg.Asset)
 		s.nameAmount(keys, leg.To, leg.Asset)
 	}
+	if held := decoded.Hold; held != nil {
+		// A held amount counts as a balance.
+		s.nameAmount(keys, &held.Payer, held.Asset)
+		keys.AddHeldKey(&held.Payer, held.Asset)
+		s.entries = append(s.entries, entry{kind: protocol.KeyBalance, asset: held.Asset})
+	}
 	if restriction := decoded.Restriction; restriction != nil && restriction.Holder != nil {
 		s.nameAmount(keys, restriction.Holder, restriction.Asset)
 	}
@@ -90,6 +97,12 @@ func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Paym
 // nameRecordEntries names what only a format of version 6 may write. None of it holds money.
 func (s *balanceSheet) nameRecordEntries(keys *protocol.KeyList, transaction *protocol.Transaction, decoded *payment.Payment) {
 	switch {
+	case decoded.Hold != nil:
+		record.AddStateKey(keys, &decoded.Hold.Payer, decoded.Key.Series)
+		(&hold.DeadlineEntry{DeadlineMs: decoded.Hold.DeadlineMs, Payer: decoded.Hold.Payer, Series: decoded.Key.Series}).AddKey(keys)
+	case decoded.Original != nil:
+		record.AddStateKey(keys, &decoded.Account, decoded.Key.Series)
+		record.AddStateKey(keys, decoded.Legs[0].To, record.DeriveKey(decoded.Original.ID).Series)
 	case decoded.ID != "":
 		record.AddStateKey(keys, &decoded.Account, decoded.Key.Series)
 	case !decoded.Key.IsZero() && decoded.Kind == "settlement":

@@ -99,6 +99,8 @@ type PaymentLimits struct {
 	MaxCreationLeadMs  uint64         `json:"max_creation_lead_ms"`
 	DefaultRetentionMs uint64         `json:"default_retention_ms"`
 	RetentionMs        protocol.Range `json:"retention_ms"`
+	HoldDurationMs     protocol.Range `json:"hold_duration_ms"`
+	MaxDeadlineLeadMs  uint64         `json:"max_deadline_lead_ms"`
 }
 
 // FormatSamples holds what this build encodes, in hexadecimal, for one value of

@@ -32,6 +32,11 @@ func listKeys(height uint64, transactions protocol.Transactions) ([]positionKey,
 		if err != nil {
 			return nil, fmt.Errorf("transaction %s: %w", transaction.ID(), err)
 		}
+		if decoded.Hold != nil {
+			for _, party := range decoded.Hold.ListParties() {
+				keys = append(keys, encodeKey(party, height, uint32(index)))
+			}
+		}
 		for _, leg := range decoded.Legs {
 			for _, address := range [...]*protocol.Address{leg.From, leg.To} {
 				if address != nil {

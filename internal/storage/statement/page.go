@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/payment"
 )
 
@@ -107,7 +108,7 @@ func (r *pageReader) appendEntries(scan scanFunc, lastHeight uint64) error {
 		entry, err := r.entries.readEntry(key)
 		if err != nil {
 			return err
-		} else if r.isSelected(entry.Transaction) {
+		} else if r.isSelected(entry.Transaction) && !isFailedExpiry(entry.Transaction, entry.Receipt) {
 			page.Entries = append(page.Entries, entry)
 		}
 		page.NextHeight, page.NextIndex, hasAdvanced = height, index+1, true
@@ -130,4 +131,9 @@ func (r *pageReader) isSelected(transaction *protocol.Transaction) bool {
 	}
 	decoded, _ := payment.Decode(transaction.Body()) // It was decoded when it was indexed.
 	return decoded.MatchesFilter(r.query.Reference, r.query.PaymentID)
+}
+
+// isFailedExpiry selects what no party has requested: a validator's repetition of an expiry.
+func isFailedExpiry(transaction *protocol.Transaction, receipt *protocol.Receipt) bool {
+	return transaction.Format() == hold.Expire{}.Format() && receipt.Result.Code != protocol.ResultSucceeded
 }

@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -211,14 +212,14 @@ func describeTransaction(record *blocklog.Record, index int) string {
 	return fmt.Sprintf("transaction %s (height %d, index %d)", record.Transactions[index].ID(), record.Header.Height, index)
 }
 
-func isPrune(transaction *protocol.Transaction) bool {
-	return transaction.Format() == record.Prune{}.Format()
+func isPruneOrExpiry(transaction *protocol.Transaction) bool {
+	return transaction.Format() == record.Prune{}.Format() || transaction.Format() == hold.Expire{}.Format()
 }
 
-// isValidatorOperation reports whether the transaction is a signal, a proposer report, a prune
+// isValidatorOperation reports whether the transaction is a signal, a proposer report, a prune, an expiry
 // or governance, which come from validators and not from the trace.
 func isValidatorOperation(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
 	return kind == protocol.KindSignal || kind == protocol.KindProposerReport || kind == protocol.KindDelegatedGovernance ||
-		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw || isPrune(transaction)
+		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw || isPruneOrExpiry(transaction)
 }

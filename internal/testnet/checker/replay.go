@@ -43,7 +43,7 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 
 func (m *modelReplay) replayBlock(record *blocklog.Record) {
 	for index, transaction := range record.Transactions {
-		if isValidatorOperation(transaction) && !isPrune(transaction) {
+		if isValidatorOperation(transaction) && !isPruneOrExpiry(transaction) {
 			if err := m.governance.ApplyResult(&record.Header, transaction, record.Results[index].Code); err != nil {
 				m.summary.Violations.addf(KindWrongResult, "%s: %v", describeTransaction(record, index), err)
 			}

@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -31,6 +32,10 @@ var accountFormats = []accountFormat{
 	newPaymentFormat(protocol.Transfer{}), newPaymentFormat(protocol.Mint{}), newPaymentFormat(protocol.Burn{}), newPaymentFormat(settlement.Settlement{}),
 	{record.Cancel{}.Format(), decodeCancel},
 	{record.Migrate{}.Format(), decodeMigration},
+	{hold.Reserve{}.Format(), decodeReservation},
+	{hold.Settle{}.Format(), decodeSettle},
+	{hold.Reject{}.Format(), decodeReject},
+	{hold.Return{}.Format(), decodeReturn},
 }
 
 func addAccountFormats(definition *rules.Definition) {
@@ -112,11 +117,16 @@ const authorityKeyCount = 2
 // requireAuthority returns an instruction that only checks the signers of the sender. Its first
 // key is the sender's balance of asset, on which admission depends.
 func (o origin) requireAuthority(r *codec.Reader, asset protocol.AssetID) (rules.Instruction, rules.Account) {
+	balance := rules.Account{Address: o.sender, Asset: asset}
+	return o.authorize(r, &balanceRead{balance}), balance
+}
+
+// authorize returns an instruction that executes instruction only with the authority of the sender.
+func (o origin) authorize(r *codec.Reader, instruction rules.Instruction) rules.Instruction {
 	if !o.isDelegated {
 		v1.CheckSingleSigner(r, o.transaction)
 	}
-	balance := rules.Account{Address: o.sender, Asset: asset}
-	return v4.RequireAuthority(&balanceRead{balance}, o.transaction, o.sender), balance
+	return v4.RequireAuthority(instruction, o.transaction, o.sender)
 }
 
 // balanceRead declares the key of a balance, and does nothing else.

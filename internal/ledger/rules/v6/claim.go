@@ -82,7 +82,7 @@ func (c *claim) readStatus(context *rules.Context, firstKeyIndex int) (stored re
 	if c.key.Index == 0 {
 		stored = rules.DecodeValue(context, firstKeyIndex+c.getRecordOffset(), record.Decode)
 	}
-	if stored.Status == record.StatusPaid {
+	if stored.Status.IsConsumed() {
 		return stored, keyed.StatusConsumed
 	}
 	isCanceled := stored.Status == record.StatusCanceled

@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	v5 "nerova.example/ledger/internal/ledger/rules/v5"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 )
 
@@ -22,11 +23,13 @@ func Define() rules.Definition {
 		MaxIDLength: record.MaxIDLength, MaxListSize: record.MaxListSize, MaxCreationLeadMs: protocol.MaxCreationLeadMs,
 		DefaultRetentionMs: protocol.DefaultPaymentRetentionMs,
 		RetentionMs:        protocol.Range{Min: protocol.MinPaymentRetentionMs, Max: protocol.MaxPaymentRetentionMs},
+		HoldDurationMs:     protocol.Range{Min: hold.MinDurationMs, Max: hold.MaxDurationMs}, MaxDeadlineLeadMs: hold.MaxDeadlineLeadMs,
 	}
 	addAccountFormats(&definition)
 	configureGovernance(&definition.Config)
 	restrictEarlierKeyedFormats(&definition)
 	definition.SetOperation(record.Prune{}.Format(), decodePrune)
+	definition.SetOperation(hold.Expire{}.Format(), decodeExpire)
 	v5.SetGovernanceFormats(&definition, 6, protocol.Format{Version: 6, Kind: protocol.KindPropose})
 	return definition
 }

@@ -8,6 +8,7 @@ import (
 	v4 "nerova.example/ledger/internal/ledger/rules/v4"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/settlement"
@@ -18,8 +19,10 @@ import (
 type recordedPayment struct {
 	operation rules.Instruction
 	claim
-	digest record.Digest
-	// These four fields determine the key of release 4.
+	// A reservation has holdContents instead of digest.
+	digest       record.Digest
+	holdContents codec.Writer
+	// These four fields determine the key of release 4, which has no holds and no returns.
 	kind             protocol.Kind
 	payload          []byte
 	id, reference    string
@@ -57,9 +60,16 @@ func decodePayment(r *codec.Reader, from origin, plain protocol.Format) rules.In
 	return p
 }
 
+// newSingleAccountPayment returns a payment of the sender that still lacks its operation and its contents.
+func newSingleAccountPayment(from origin, details *record.Details) *recordedPayment {
+	p := &recordedPayment{sender: [1]protocol.Address{from.sender}}
+	p.claim = newClaim(from, p.sender[:], details)
+	return p
+}
+
 // BindNetwork spares a read of a random leaf on a network that no client of release 4 has used.
 func (p *recordedPayment) BindNetwork(system *rules.System) {
-	p.readsRelease4Key = p.hasID && !system.PaymentPolicy.HasOnlyRecords
+	p.readsRelease4Key = p.id != "" && !system.PaymentPolicy.HasOnlyRecords
 }
 
 func (p *recordedPayment) deriveRelease4Key() protocol.IdempotencyKey {
@@ -136,7 +146,10 @@ func (p *recordedPayment) Apply(context *rules.Context) protocol.ResultCode {
 	if code := context.ApplyNested(p.operation, firstKeyIndex); code != protocol.ResultSucceeded {
 		return code
 	}
-	paid := record.Record{Status: record.StatusPaid, Digest: p.digest}
+	paid := record.Record{Status: record.StatusPaid, Digest: p.digest, HoldContents: p.holdContents}
+	if p.holdContents != nil {
+		paid.Status = record.StatusReserved
+	}
 	if p.createdMs != 0 {
 		paid.CreatedMs, paid.RetainedUntilMs = p.createdMs, p.createdMs+context.GetSystem().PaymentPolicy.GetRetentionMs()
 	}
@@ -154,11 +167,13 @@ func (p *recordedPayment) checkClaim(context *rules.Context, firstKeyIndex int) 
 	if p.readsRelease4Key {
 		release4Status = readKeyStatus(context, context.CountKeys()-1, 0)
 	}
-	switch hasRecord := p.hasID && stored.Status == record.StatusPaid; {
-	case hasRecord && stored.Digest == p.digest:
+	switch hasRecord := p.hasID && stored.Status.IsConsumed(); {
+	case hasRecord && stored.Status == record.StatusPaid && p.holdContents == nil && stored.Digest == p.digest:
 		return protocol.ResultAlreadyPaid
 	case hasRecord && stored.CreatedMs != p.createdMs && p.isTooOld(context):
 		return protocol.ResultTooOld
+	case hold.IsRepetition(stored.HoldContents, p.holdContents):
+		return findHoldCode(context, &stored)
 	case hasRecord:
 		return protocol.ResultPaymentConflict
 	case status == keyed.StatusConsumed || release4Status == keyed.StatusConsumed:

@@ -36,8 +36,14 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 	parties := parties{accounts: listAccounts(sender, decoded.postings), signers: signers, isDelegated: transaction.Format().Kind == account.KindDelegated}
 	executeOperation := func() protocol.ResultCode {
 		switch {
-		case !l.hasAuthority(parties.accounts, signers):
+		case (decoded.ended == nil || decoded.ended.status != holdExpired) && !l.hasAuthority(parties.accounts, signers):
 			return protocol.ResultUnauthorized
+		case decoded.reserved != nil:
+			return l.reserveFunds(header.TimeMs, decoded.reserved)
+		case decoded.ended != nil:
+			return l.endHold(header, transaction.ID().ExpiryMs(), decoded.ended)
+		case decoded.returned != nil:
+			return l.returnPayment(header.Version, sender, decoded.returned)
 		case decoded.command != nil:
 			return l.executeCommand(header, parties, decoded.command)
 		default:
@@ -45,7 +51,7 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 		}
 	}
 	if decoded.recorded != nil {
-		return l.executeRecorded(header, parties, *decoded.recorded, executeOperation), nil
+		return l.executeRecorded(header, parties, *decoded.recorded, decoded.reserved, executeOperation), nil
 	}
 	if decoded.key.IsZero() {
 		return executeOperation(), nil

@@ -4,6 +4,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
@@ -35,6 +36,10 @@ type operation struct {
 	key protocol.IdempotencyKey
 	// recorded is a payment of format version 6.
 	recorded *record.Payment
+	// reserved or returned is set together with recorded. ended is what a settlement, a rejection or an expiry makes of its hold.
+	reserved *hold.Hold
+	returned *hold.Return
+	ended    *holdState
 	// command is any other operation.
 	command protocol.Operation
 }
@@ -93,8 +98,11 @@ func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Addr
 	case account.BurnFrozen{}.Format():
 		return operation{command: account.ReadBurnFrozen(r)}
 	default:
-		r.Failf("unknown format %+v", format)
-		return operation{}
+		decoded, isHoldFormat := readHoldOperation(r, format, sender)
+		if !isHoldFormat {
+			r.Failf("unknown format %+v", format)
+		}
+		return decoded
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 )
 
@@ -33,6 +34,9 @@ type paymentRecord struct {
 	status                             keyStatus
 	digest                             contentsDigest
 	height, createdMs, retainedUntilMs uint64
+	returned                           word
+	// hold is nil unless a reservation has consumed the ID. digest is then zero.
+	hold *holdState
 }
 
 type paymentPolicy struct {
@@ -43,7 +47,7 @@ type paymentPolicy struct {
 }
 
 func isRecordsEntry(key protocol.Hash, value []byte) bool {
-	return bytes.HasSuffix(key[:], []byte(recordKeySuffix)) || len(value) == 1 && bytes.HasPrefix(key[:], []byte(flagsKeyPrefix)) || key == policyKey
+	return bytes.HasSuffix(key[:], []byte(recordKeySuffix)) || len(value) == 1 && bytes.HasPrefix(key[:], []byte(flagsKeyPrefix)) || key == policyKey || isDeadlineEntry(key, value)
 }
 
 func encodeBool(value bool) byte {
@@ -58,13 +62,22 @@ func (r paymentRecord) computeDigest(location locator) Digest {
 		return 0
 	}
 	value := binary.BigEndian.AppendUint64([]byte{byte(r.status), encodeBool(r.createdMs != 0)}, r.height)
-	if r.status == keyConsumed {
+	if r.hold != nil {
+		value[0] = byte(r.hold.status)
+	} else if r.status == keyConsumed {
 		value = append(value, r.digest[:]...)
 	}
 	if r.createdMs != 0 {
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, r.createdMs), r.retainedUntilMs)
 	}
-	return ComputeEntryDigest(protocol.Hash(append(location[:], recordKeySuffix...)), value)
+	if r.returned != (word{}) {
+		value[1] |= 2
+		value = append(value, r.returned[:]...)
+	}
+	if r.hold != nil {
+		value = r.hold.appendValue(value)
+	}
+	return ComputeEntryDigest(protocol.Hash(append(location[:], recordKeySuffix...)), value) + r.hold.computeDeadlineDigest()
 }
 
 func (p paymentPolicy) computeDigest() Digest {
@@ -163,23 +176,28 @@ func (l *Ledger) checkOpenKey(timeMs uint64, parties parties, details record.Det
 	}
 }
 
-func (l *Ledger) executeRecorded(header *protocol.Header, parties parties, payment record.Payment, executePlain func() protocol.ResultCode) protocol.ResultCode {
+// executeRecorded takes reserved only with a reservation.
+func (l *Ledger) executeRecorded(
+	header *protocol.Header, parties parties, payment record.Payment, reserved *hold.Hold, executePlain func() protocol.ResultCode,
+) protocol.ResultCode {
 	hasID, key := payment.ID != "", deriveKey(payment.Details)
 	stored, status := l.lookUpKey(parties, key, hasID)
 	var digest contentsDigest
-	if hasID {
+	if hasID && reserved == nil {
 		digest = computeContentsDigest(parties.findOwner(), payment)
 	}
-	if hasID && !l.policy.hasOnlyRecords {
+	if _, isHoldFormat := payment.Operation.(plainPayload); hasID && !isHoldFormat && !l.policy.hasOnlyRecords {
 		status = mergeStatuses(status, l.getKeyStatus(locateKey(parties.accounts[0], deriveRelease4Key(payment))))
 	}
 	switch {
 	case !isSettlement(payment.Operation) && l.lacksExplicitAccount(parties, payment.Details):
 		return protocol.ResultAccountRequired
-	case hasID && stored.status == keyConsumed && stored.digest == digest:
+	case hasID && stored.status == keyConsumed && stored.hold == nil && stored.digest == digest:
 		return protocol.ResultAlreadyPaid
 	case stored.status == keyConsumed && stored.createdMs != payment.CreatedMs && l.isOld(header.TimeMs, payment.Details):
 		return protocol.ResultTooOld
+	case stored.hold.isRepetition(reserved):
+		return holdResultCodes[stored.hold.getStatusAt(header.TimeMs)]
 	case hasID && stored.status == keyConsumed:
 		return protocol.ResultPaymentConflict
 	case status == keyConsumed:
@@ -197,9 +215,11 @@ func (l *Ledger) executeRecorded(header *protocol.Header, parties parties, payme
 	}
 	l.setFlag(flagMarked, parties.listDelegates()...)
 	if hasID {
-		l.replaceRecord(parties.locateRecord(key), paymentRecord{
-			status: keyConsumed, digest: digest, height: header.Height, createdMs: payment.CreatedMs, retainedUntilMs: payment.CreatedMs + l.policy.retentionMs,
-		})
+		written := paymentRecord{status: keyConsumed, digest: digest, height: header.Height, createdMs: payment.CreatedMs, retainedUntilMs: payment.CreatedMs + l.policy.retentionMs}
+		if reserved != nil {
+			written.hold = &holdState{Hold: *reserved, status: holdReserved}
+		}
+		l.replaceRecord(parties.locateRecord(key), written)
 		return protocol.ResultSucceeded
 	}
 	for _, account := range parties.accounts {
@@ -268,7 +288,7 @@ func (l *Ledger) pruneRecords(timeMs uint64, signer protocol.PublicKey, prune re
 	}
 	for _, location := range prune.Records {
 		stored := l.records[locator(location)]
-		if stored.createdMs != 0 && stored.retainedUntilMs < timeMs && stored.createdMs < l.policy.computeWatermark(timeMs) {
+		if isReserved := stored.hold != nil && stored.hold.status == holdReserved; !isReserved && stored.createdMs != 0 && stored.retainedUntilMs < timeMs && stored.createdMs < l.policy.computeWatermark(timeMs) {
 			l.replaceRecord(locator(location), paymentRecord{})
 		}
 	}
