@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [vote-relays](vote-relays.md): the messages and CPU time of a height, regional collectors, and the heartbeat.
 - [payment-file-speed](payment-file-speed.md): a million rows under payment records, and the reads that the commands keep.
 - [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
 - [timelines](timelines.md): where the time of release 5's rules goes, how it is recorded, and how the checker treats payment IDs and a partial chain.

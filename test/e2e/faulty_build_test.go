@@ -37,6 +37,12 @@ const (
 	faultSlowTurn     = "slow-turn"
 	faultEmptyTurn    = "empty-turn"
 	faultExpiredFlood = "expired-flood"
+	// These four use collectors even in a small set. As a collector, faultWithheldBundles passes nothing on, faultSlowBundles does so
+	// 500 ms late, and faultJunkBundles adds invalid signatures. faultCorrectBundles has no other fault.
+	faultCorrectBundles  = "correct-bundles"
+	faultWithheldBundles = "withheld-bundles"
+	faultSlowBundles     = "slow-bundles"
+	faultJunkBundles     = "junk-bundles"
 	// faultClockAhead and faultClockBehind have a clock error of four hours.
 	faultClockAhead  = "clock-ahead"
 	faultClockBehind = "clock-behind"
@@ -52,7 +58,7 @@ const (
 
 var faults = []string{
 	faultWrongResult, faultInflation, faultWrongRoot, faultWrongLatestVersion, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
-	faultFailedTurn, faultSlowTurn, faultEmptyTurn, faultExpiredFlood,
+	faultFailedTurn, faultSlowTurn, faultEmptyTurn, faultExpiredFlood, faultCorrectBundles, faultWithheldBundles, faultSlowBundles, faultJunkBundles,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 

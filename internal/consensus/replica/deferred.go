@@ -31,7 +31,7 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 		return message.Height > height
 	case wire.Bundle:
 		// A collector that is further behind has been replaced by the time that it could serve.
-		return message.Height == height+1
+		return message.Height == height+1 || message.Height > height && message.Stage == wire.BundleDeliver
 	case wire.Dispute:
 		return message.Height > height
 	case wire.Proposal:

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/timeline"
 	"nerova.example/ledger/protocol"
@@ -9,8 +11,13 @@ import (
 // These methods copy the replica's state to Config.Timeline, and change nothing else.
 
 func (r *Replica) traceVote(signer *peers.Peer, vote protocol.Vote) {
+	r.traceVoteAt(r.now(), signer, vote)
+}
+
+// traceVoteAt has no effect on a vote that is already recorded.
+func (r *Replica) traceVoteAt(arrivedAt time.Duration, signer *peers.Peer, vote protocol.Vote) {
 	if recorder := r.config.Timeline; recorder != nil {
-		recorder.RecordVote(r.now(), signer.Key(), vote)
+		recorder.RecordVote(arrivedAt, signer.Key(), vote)
 	}
 }
 

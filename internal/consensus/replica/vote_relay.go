@@ -72,6 +72,13 @@ func (r *Replica) handleBundle(sender *peers.Peer, bundle wire.Bundle) {
 	}
 	copies, effects := exchange.HandleBundle(r.now(), sender, bundle)
 	r.perform(effects)
+	now := r.now()
+	for _, verified := range copies.Votes {
+		signer, _ := exchange.FindSigner(verified.Vote())
+		// A vote is late only if the time for which its collector may have held it does not explain that.
+		r.traceVoteAt(max(now-copies.MaxHoldDuration, 1), signer, verified.Vote())
+		r.table.RecordMessage(now, signer.Key())
+	}
 	r.addCopies(exchange, copies)
 }
 

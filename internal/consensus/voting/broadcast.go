@@ -43,10 +43,10 @@ func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect
 	return effects
 }
 
-// RouteBroadcasts takes effects whose messages go to every validator. It passes the votes,
-// complaints, proposal intents and statuses among them to the collectors, and keeps only their direct recipients.
+// RouteBroadcasts takes effects whose messages go to every validator. It passes those
+// that collectors carry to them, and keeps only their direct recipients.
 func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) effect.List {
-	effects := append(e.AdvanceSubscription(now), e.OmitRelayed(broadcasts)...)
+	effects := append(e.AdvanceSubscription(now), e.omitRelayedRecipients(broadcasts)...)
 	if len(e.subscription.collectors) == 0 {
 		return effects
 	}
@@ -62,11 +62,16 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 	var certificate *protocol.VerifiedCertificate
 	for _, requested := range broadcasts {
 		send, _ := requested.(effect.Send)
+		if !e.isRelayed(send.Message) {
+			continue
+		}
 		switch message := send.Message.(type) {
 		case wire.Vote:
 			own.addVote(message.Vote, false)
 			e.collector.queueVote(message.Vote, false, true)
-			if previous, _ := e.findOwnNotice(wire.NoticeAcknowledgement); len(message.Acknowledged) > 0 && previous.Statement.Acknowledged != string(message.Acknowledged) {
+			// A smaller set acknowledges votes in its heartbeats.
+			previous, _ := e.findOwnNotice(wire.NoticeAcknowledgement)
+			if e.relaysAll && len(message.Acknowledged) > 0 && previous.Statement.Acknowledged != string(message.Acknowledged) {
 				effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeAcknowledgement, Acknowledged: string(message.Acknowledged)}, addNotice)...)
 			}
 			if message.Certificate != nil {
@@ -92,20 +97,23 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 	return append(effects, e.AdvanceCollector(now)...)
 }
 
-// OmitRelayed removes from effects the recipients that get the same messages from the collectors.
-func (e *Exchange) OmitRelayed(effects effect.List) (direct effect.List) {
+// OmitRelayed takes effects for single peers. In a large set, it removes the recipients that get the same messages from the collectors.
+func (e *Exchange) OmitRelayed(effects effect.List) effect.List {
+	if !e.relaysAll {
+		return effects
+	}
+	return e.omitRelayedRecipients(effects)
+}
+
+func (e *Exchange) omitRelayedRecipients(effects effect.List) (direct effect.List) {
 	if len(e.subscription.collectors) == 0 {
 		return effects
 	}
 	for _, requested := range effects {
-		send, _ := requested.(effect.Send)
-		switch send.Message.(type) {
-		case wire.Vote, wire.Complaint, wire.ProposalIntent, wire.Status:
-			if recipients := e.view.SelectDirect(send.Recipients); len(recipients) > 0 {
-				direct.Send(send.Message, recipients...)
-			}
-		default:
+		if send, _ := requested.(effect.Send); !e.isRelayed(send.Message) {
 			direct.Add(requested)
+		} else if recipients := e.selectDirect(send.Recipients); len(recipients) > 0 {
+			direct.Send(send.Message, recipients...)
 		}
 	}
 	return direct

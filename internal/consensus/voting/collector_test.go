@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/consensus/peers"
@@ -73,14 +74,15 @@ func parseBundle(n *consensustest.Node, a consensustest.Arguments) wire.Bundle {
 func TestCollectorScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/collectors", func(n *consensustest.Node) consensustest.Component {
 		n.Table = peers.NewTable(n.GetKey("v0").PublicKey(), release.Number, n.Chain.Registry().Supported(), n)
-		n.Table.ForceCollectors()
+		n.Table.ForceVoteMode(peers.VoteModeAll)
 		n.Next = n.Table.NewView(1, n.Next.Validators())
 		n.BeginHeight()
 		var e *Exchange
+		penaltyEnds := map[*peers.Peer]time.Duration{}
 		return consensustest.Component{
 			DescribeValue: describeBundle,
 			BeginHeight: func() {
-				e = NewExchange(Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Logger: n.Logger}, 1, n.Current, n.Machine)
+				e = NewExchange(Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Logger: n.Logger, PenaltyEnds: penaltyEnds}, 1, n.Current, n.Machine)
 			},
 			Commands: consensustest.Commands{
 				"list-collectors": func(consensustest.Arguments) { n.Printf("%v", listKeys(e.collectors)) },

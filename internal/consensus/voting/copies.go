@@ -3,6 +3,7 @@ package voting
 import (
 	"errors"
 	"iter"
+	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
@@ -16,6 +17,8 @@ type Copies struct {
 	Notices []SignedNotice
 	// Certificate is a new prevote certificate, or nil.
 	Certificate *protocol.VerifiedCertificate
+	// MaxHoldDuration bounds the time for which a correct sender has held the statements back.
+	MaxHoldDuration time.Duration
 }
 
 // acceptCopies accepts nothing if any signature is invalid, which bounds the cost of a false message.

@@ -2,11 +2,11 @@
 // decides which received votes count and to whom this node's own are sent, and
 // fetches the missing ones while a round is stalled.
 //
-// Every validator gets every vote. In a large set, collectors relay them in bundles:
-// a validator subscribes to two near ones and sends them its votes, and each collector
-// shares those with all others. The messages that are otherwise unsigned travel as signed
-// notices, so a collector can only withhold or delay, as the network can. A small set has
-// no collectors, and every recipient is direct. See journal/vote-collectors.md.
+// Every validator gets every vote. In a large set, and in a smaller one with short blocks, collectors relay them in
+// bundles: a validator sends its votes to two near ones (election.go, subscription.go), and each collector shares those
+// with all others and delivers a quorum at once (collector.go). A collector can only withhold or delay, as the network
+// can. A smaller set sends everything else directly, and also its votes when the collectors make no progress (fallback.go).
+// In a large set, the messages that are otherwise unsigned travel as signed notices. See journal/vote-relays.md.
 package voting
 
 import (
@@ -56,6 +56,8 @@ type Config struct {
 	Key     votingkey.Key
 	Genesis protocol.Hash
 	Logger  *slog.Logger
+	// PenaltyEnds holds, by sender, the end of the penalty for a bundle with an invalid signature.
+	PenaltyEnds map[*peers.Peer]time.Duration
 }
 
 // Exchange holds the votes of one height that need no second signature check, and this node's own.
@@ -78,11 +80,12 @@ type Exchange struct {
 	// hasTimeout means that held has a timeout.
 	hasTimeout bool
 
-	// collectors is nil if the height has none.
-	collectors         []*peers.Peer
-	otherCollectorKeys []protocol.PublicKey
-	collector          *collector
-	subscription       subscription
+	assignment
+	// relaysAll is View.HasCollectors. hasFallenBack means that this node sends its votes directly.
+	relaysAll, hasFallenBack bool
+	otherCollectorKeys       []protocol.PublicKey
+	collector                *collector
+	subscription             subscription
 }
 
 // NewExchange returns the Exchange of the height of view, whose rules have version.
@@ -90,11 +93,16 @@ func NewExchange(config Config, version protocol.Version, view *peers.View, stat
 	e := &Exchange{
 		config: config, version: version, view: view, state: state,
 		heldByKey: make(map[voteKey]*heldVote, 2*view.Len()), repairs: make([]repairState, view.Len()),
-		collectors: listCollectors(view), subscription: subscription{selectionCounts: map[*peers.Peer]int{}},
+		assignment: assignCollectors(view), relaysAll: view.HasCollectors(),
 	}
-	e.otherCollectorKeys = slices.DeleteFunc(listKeys(e.collectors), func(key protocol.PublicKey) bool { return key == view.Self().Key() })
+	for _, other := range e.collectors {
+		if other != view.Self() && (e.canCollect(other) || !other.IsConnected()) {
+			e.otherCollectorKeys = append(e.otherCollectorKeys, other.Key())
+		}
+	}
+	e.subscription = e.newSubscription()
 	if slices.Contains(e.collectors, view.Self()) {
-		e.collector = &collector{shared: stream{recipients: e.otherCollectorKeys}, nextBacklogAt: map[*peers.Peer]time.Duration{}}
+		e.collector = e.newCollector()
 	}
 	return e
 }

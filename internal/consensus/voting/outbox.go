@@ -77,15 +77,19 @@ func getNoticeKey(validatorIndex uint16, noticeType wire.NoticeType) statementKe
 type outbox struct {
 	votes   statementSet[protocol.Ballot]
 	notices statementSet[wire.Notice]
+	// isUrgent means that it holds a timeout, or a notice other than an acknowledgement.
+	isUrgent bool
 }
 
 func (o *outbox) addVote(vote protocol.Vote, isConflicting bool) {
+	o.isUrgent = o.isUrgent || vote.Type == protocol.VoteTimeout
 	o.votes.putStatement(statementKey{vote.ValidatorIndex, uint8(vote.Type), isConflicting}, signedStatement[protocol.Ballot]{
 		vote.Ballot, protocol.CertificateSignature{ValidatorIndex: vote.ValidatorIndex, Signature: vote.Signature},
 	})
 }
 
 func (o *outbox) addNotice(notice SignedNotice) {
+	o.isUrgent = o.isUrgent || notice.Statement.Type != wire.NoticeAcknowledgement
 	o.notices.putStatement(getNoticeKey(notice.ValidatorIndex, notice.Statement.Type), notice)
 }
 

@@ -31,6 +31,10 @@ type subscription struct {
 	// collectors is empty while none is connected. Every message then goes directly to every validator.
 	collectors      []*peers.Peer
 	selectionCounts map[*peers.Peer]int
+	// roundTrip is that to the first of collectors.
+	roundTrip time.Duration
+	// progressAt is when a bundle last held a new vote.
+	progressAt time.Duration
 	// replyDeadline is zero once a collector has sent a bundle after this node's last.
 	replyDeadline time.Duration
 	// votedAt is the time of the latest new vote or complaint. retryAt is zero before the first.
@@ -39,41 +43,64 @@ type subscription struct {
 
 func (s *subscription) scheduleRetry(now time.Duration) { s.votedAt, s.retryAt = now, now+retryDelay }
 
-// AdvanceSubscription replaces failed collectors, and submits this node's votes to further ones while the round is stalled.
+// newSubscription begins with the collectors of this node's group, which deliver to it unasked.
+func (e *Exchange) newSubscription() subscription {
+	s := subscription{selectionCounts: map[*peers.Peer]int{}}
+	for _, other := range e.groupCollectors {
+		if other != e.view.Self() && e.canCollect(other) {
+			s.collectors, s.selectionCounts[other] = append(s.collectors, other), 1
+		}
+	}
+	return s
+}
+
+// AdvanceSubscription replaces failed collectors. While the round is stalled, it sends this
+// node's votes to further ones in a large set, and to every validator in a smaller one.
 func (e *Exchange) AdvanceSubscription(now time.Duration) (effects effect.List) {
 	s := &e.subscription
-	if e.collectors == nil {
+	if e.collectors == nil || !e.relaysAll && (e.state.CommitCertificate() != nil || e.state.Round() > 0) {
 		return nil
 	}
-	if !slices.ContainsFunc(s.collectors, canCollect) || s.replyDeadline != 0 && now >= s.replyDeadline {
-		previous := s.collectors
-		s.collectors, s.replyDeadline = e.selectCollectors(nil), 0
-		if ended := slices.DeleteFunc(previous, func(other *peers.Peer) bool { return slices.Contains(s.collectors, other) }); len(ended) > 0 {
-			effects.Send(wire.Bundle{Height: e.view.Height(), Stage: wire.BundleSubmit}, listKeys(ended)...)
-		}
-		effects.Add(e.sendToSubscription(now, e.buildOwnBundle(wire.BundleSubscribe))...)
+	if !slices.ContainsFunc(s.collectors, e.canCollect) || s.replyDeadline != 0 && now >= s.replyDeadline {
+		effects = e.replaceCollectors(now)
 	} else if s.replyDeadline != 0 {
 		effects.Add(effect.Wake{At: s.replyDeadline})
 	}
 	if s.retryAt == 0 || e.state.CommitCertificate() != nil {
 		return effects
 	}
+	if !e.relaysAll {
+		return append(effects, e.advanceFallback(now)...)
+	}
 	if now >= s.retryAt {
 		s.retryAt = now + min(max((now-s.votedAt)/3, minRepairInterval), maxRepairInterval)
-		if further := e.selectCollectors(s.collectors); len(further) > 0 {
+		if further := e.selectCollectors(now, s.collectors); len(further) > 0 {
 			effects.Send(e.buildOwnBundle(wire.BundleSubmit), listKeys(further)...)
 		}
 	}
 	return append(effects, effect.Wake{At: s.retryAt})
 }
 
-func canCollect(other *peers.Peer) bool { return other.Supports(wire.CapabilityCollectors) }
+func (e *Exchange) replaceCollectors(now time.Duration) (effects effect.List) {
+	s := &e.subscription
+	previous := s.collectors
+	s.collectors, s.replyDeadline = e.selectCollectors(now, nil), 0
+	if ended := slices.DeleteFunc(previous, func(other *peers.Peer) bool { return slices.Contains(s.collectors, other) }); len(ended) > 0 {
+		effects.Send(wire.Bundle{Height: e.view.Height(), Stage: wire.BundleSubmit}, listKeys(ended)...)
+	}
+	return append(effects, e.sendToSubscription(now, e.buildOwnBundle(wire.BundleSubscribe))...)
+}
+
+// canCollect reports whether other is connected, and uses collectors in a set such as this.
+func (e *Exchange) canCollect(other *peers.Peer) bool {
+	return other.Supports(wire.CapabilityCollectors) && (e.relaysAll || other.Supports(wire.CapabilityHeartbeats))
+}
 
 // selectCollectors returns the nearest of the collectors that it has returned least often.
-func (e *Exchange) selectCollectors(excluded []*peers.Peer) (selected []*peers.Peer) {
+func (e *Exchange) selectCollectors(now time.Duration, excluded []*peers.Peer) (selected []*peers.Peer) {
 	counts := e.subscription.selectionCounts
 	remaining := slices.DeleteFunc(slices.Clone(e.collectors), func(other *peers.Peer) bool {
-		return other == e.view.Self() || !canCollect(other) || slices.Contains(excluded, other)
+		return other == e.view.Self() || !e.canCollect(other) || slices.Contains(excluded, other) || now < e.config.PenaltyEnds[other]
 	})
 	computeCost := func(other *peers.Peer) int {
 		if index, _ := e.view.FindIndex(other); e.view.IsOffering(index) && e.view.IsVotingSteadily(index) && e.view.HasVotedAtParent(index) {
@@ -105,7 +132,8 @@ func (e *Exchange) sendToSubscription(now time.Duration, bundle wire.Bundle) eff
 	if len(s.collectors) == 0 {
 		return nil
 	}
-	s.replyDeadline = cmp.Or(s.replyDeadline, now+replyTimeout+s.collectors[0].RoundTrip())
+	s.roundTrip = s.collectors[0].RoundTrip()
+	s.replyDeadline = cmp.Or(s.replyDeadline, now+replyTimeout+s.roundTrip)
 	return append(effect.SendTo(bundle, listKeys(s.collectors)...), effect.Wake{At: s.replyDeadline})
 }
 
@@ -113,7 +141,7 @@ func (e *Exchange) sendToSubscription(now time.Duration, bundle wire.Bundle) eff
 func (e *Exchange) buildOwnBundle(stage wire.BundleStage) wire.Bundle {
 	var own outbox
 	for _, message := range e.ownVotes {
-		if vote, isVote := message.(wire.Vote); isVote {
+		if vote, isVote := message.(wire.Vote); isVote && (e.relaysAll || vote.Vote.Round == 0 && vote.Vote.Type != protocol.VoteTimeout) {
 			own.addVote(vote.Vote, false)
 		}
 	}
@@ -123,6 +151,14 @@ func (e *Exchange) buildOwnBundle(stage wire.BundleStage) wire.Bundle {
 		}
 	}
 	return own.buildBundle(e.view.Height(), stage, e.findTimeoutCertificate())
+}
+
+func measureRoundTrips(collectors []*peers.Peer) map[*peers.Peer]time.Duration {
+	roundTrips := make(map[*peers.Peer]time.Duration, len(collectors))
+	for _, other := range collectors {
+		roundTrips[other] = other.RoundTrip()
+	}
+	return roundTrips
 }
 
 func listKeys(collectors []*peers.Peer) []protocol.PublicKey {

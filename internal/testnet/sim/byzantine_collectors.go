@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -22,6 +23,16 @@ var collectorBehaviors = []behavior{unsharedVotes, undeliveredVotes, censoredBun
 
 // withheldOwnBundles fails the sender's own turns, which collectorBehaviors alone must never do.
 var withheldOwnBundles = behavior{name: "withhold_own_bundle", replace: withholdOwnBundle}
+
+func (o Options) getVoteMode() peers.VoteMode {
+	switch {
+	case o.ForcesCollectors:
+		return peers.VoteModeAll
+	case o.RelaysFirstRound:
+		return peers.VoteModeFirstRound
+	}
+	return peers.VoteModeAutomatic
+}
 
 // addCollectors gives a random schedule a release with collectors, and sometimes faulty ones.
 func (p *plan) addCollectors(r random) {

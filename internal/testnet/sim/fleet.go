@@ -160,7 +160,11 @@ func (f *fleet) addTimelineEntry(format string, arguments ...any) {
 
 // recordSend schedules the fault at the first outline after the warm-up.
 func (f *fleet) recordSend(source *host, message wire.Message) {
-	f.messageCounts[getMessageName(message)]++
+	if bundle, isBundle := message.(wire.Bundle); isBundle {
+		f.messageCounts[fmt.Sprint("Bundle", bundle.Stage)]++
+	} else {
+		f.messageCounts[getMessageName(message)]++
+	}
 	f.messageCount++
 	outline, isOutline := message.(wire.Outline)
 	if !isOutline {

@@ -36,6 +36,8 @@ var (
 	costFactor       = flag.Int("cost-factor", 8, "factor on the CPU time per transaction under --fault overload")
 	needsHints       = flag.Bool("hints", false, "send signature hints with each transaction, as machines without AVX-512 need")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
+	recordsRegions   = flag.Bool("regions", false, "record each validator's region in the ledger")
+	prefersRegions   = flag.Bool("prefer", false, "also prefer the central regions")
 	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
 	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
 )
@@ -104,6 +106,7 @@ func runSeeds() error {
 			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
 			Releases: releases, TaskDiscountPercent: *discountPercent, BitRate: int64(*mbits * 1e6), CostFactor: *costFactor, NeedsHints: *needsHints,
+			RecordsRegions: *recordsRegions, PrefersRegions: *prefersRegions,
 		}
 		if *isTraced {
 			options.Trace = os.Stderr

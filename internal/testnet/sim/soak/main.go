@@ -28,6 +28,7 @@ var (
 	validatorCount   = flag.Int("validators", 0, "validator count; 0 lets each seed choose 4 to 31")
 	workerCount      = flag.Int("workers", runtime.GOMAXPROCS(0), "number of concurrent schedules")
 	timeLimit        = flag.Duration("time-limit", 0, "time after which unfinished schedules are discarded; 0 is unlimited")
+	relaysFirstRound = flag.Bool("relays", false, "send the votes of round 0 through collectors, as sets with short blocks do")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
 	failsFast        = flag.Bool("fail-fast", false, "stop at the first violation")
 	isTraced         = flag.Bool("trace", false, "print faults, commits and node logs to standard error")
@@ -97,7 +98,7 @@ func startWorkers(ctx context.Context) <-chan sim.Result {
 	var workers sync.WaitGroup
 	for range *workerCount {
 		workers.Go(func() {
-			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, TracesMessages: *tracesMessages}
+			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, RelaysFirstRound: *relaysFirstRound, TracesMessages: *tracesMessages}
 			if *isTraced || *tracesMessages {
 				options.Trace = os.Stderr
 			}

@@ -40,7 +40,7 @@ func (r *Replica) castVote(ballot protocol.Ballot, lock *protocol.Certificate) {
 func (r *Replica) signOtherBlock(vote protocol.Vote, version protocol.Version) wire.Vote {
 	vote.Version = version
 	vote.BlockHash[0]++
-	vote.Signature = r.config.Key.Sign(vote.ComputeDigest(r.genesis))
+	vote.Signature = r.config.Key.(*protocol.PrivateKey).Sign(vote.ComputeDigest(r.genesis))
 	r.logger.Info("injected a fault", "height", vote.Height)
 	return wire.Vote{Vote: vote}
 }
@@ -66,7 +66,7 @@ func (r *Replica) proposeNewBlock() {
 }
 
 func (r *Replica) signOperation(operation protocol.Operation) *protocol.Transaction {
-	transaction, err := protocol.NewBody(r.genesis, r.environment.WallTimeMs()+60_000, 0, operation, r.table.Self().Key()).Sign(r.config.Key)
+	transaction, err := protocol.NewBody(r.genesis, r.environment.WallTimeMs()+60_000, 0, operation, r.table.Self().Key()).Sign(r.config.Key.(*protocol.PrivateKey))
 	if err != nil {
 		panic(err)
 	}
@@ -93,7 +93,32 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 
 var misusesTurns = slices.Contains([]string{"failed-turn", "slow-turn", "empty-turn", "expired-flood"}, release.Fault)
 
+// sendAsFaultyCollector reports whether the fault has replaced the sending of bundle.
+func (r *Replica) sendAsFaultyCollector(bundle wire.Bundle, recipients []protocol.PublicKey) bool {
+	switch release.Fault {
+	case "withheld-bundles":
+	case "slow-bundles":
+		r.environment.RunAsync(effect.Run{Work: func() error { time.Sleep(500 * time.Millisecond); return nil }}, func(error) {
+			r.sendMessageWithoutFault(bundle, recipients...)
+		})
+	case "junk-bundles":
+		junk := wire.Signed[protocol.Ballot]{Statement: protocol.Ballot{Version: r.head.System.Version, Height: bundle.Height, Type: protocol.VoteTimeout}}
+		for index := range r.current.Len() {
+			junk.Signatures = append(junk.Signatures, protocol.CertificateSignature{ValidatorIndex: uint16(index), Signature: protocol.Signature{1}})
+		}
+		bundle.Votes = append(slices.Clone(bundle.Votes), junk)
+		r.sendMessageWithoutFault(bundle, recipients...)
+	default:
+		return false
+	}
+	r.logger.Info("injected a fault", "height", bundle.Height)
+	return true
+}
+
 func (r *Replica) sendMessage(message wire.Message, recipients ...protocol.PublicKey) {
+	if bundle, _ := message.(wire.Bundle); bundle.Stage >= wire.BundleShare && r.sendAsFaultyCollector(bundle, recipients) {
+		return
+	}
 	if shard, isShard := message.(wire.Shard); isShard && misusesTurns && int(shard.Header.ProposerIndex) != r.current.SelfIndex() {
 		return
 	}
@@ -135,7 +160,7 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 		const floodCount = 40_000
 		for len(expiredFlood) < floodCount {
 			body := protocol.NewBody(r.genesis, 1, uint64(len(expiredFlood)), protocol.Transfer{Amount: protocol.NewAmount(1)}, r.table.Self().Key())
-			transaction, err := body.Sign(r.config.Key)
+			transaction, err := body.Sign(r.config.Key.(*protocol.PrivateKey))
 			if err != nil {
 				panic(err)
 			}

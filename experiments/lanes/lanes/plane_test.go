@@ -1,0 +1,350 @@
+package lanes
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+func TestEachValidatorReceivesEachBatchOnce(t *testing.T) {
+	for _, sizes := range [][]int{{1}, {4}, {1, 1, 1, 1}, {6, 1, 6}, {20}, {200, 200, 200, 200, 200}} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			names := listRegionNames(sizes...)
+			n := newNetwork(t, len(names), names)
+			submitted := slices.Concat(n.submitTransfers(0, 3), n.submitTransfers(len(names)-1, 3))
+			n.requireCommitted(submitted, n.commitBlock(len(names)/2))
+			batchCount := 0
+			for _, held := range n.planes[0].store.lanes {
+				batchCount += int(held.settled)
+			}
+			require.Equal(t, batchCount*(len(names)-1), n.countDelivered(KindBatch))
+			require.Zero(t, n.countDelivered(KindBatchRequest))
+		})
+	}
+}
+
+func TestFailedRoundsSendNothingAgain(t *testing.T) {
+	n := newRegionalNetwork(t)
+	submitted := n.submitTransfers(2, 100)
+	n.runFor(time.Second)
+	messageCount := len(n.delivered)
+	for proposer := range 5 {
+		require.Len(t, n.proposeBlock(proposer).Transactions, 100)
+		n.runFor(2 * time.Second)
+	}
+	n.requireCommitted(submitted, n.commitBlock(7))
+	require.Len(t, n.delivered, messageCount)
+}
+
+func TestWithheldBatchesArePulledOnce(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.isDropped = func(sent envelope) bool { return sent.from == 6 && sent.message.Kind() == KindBatch }
+	var submitted sigverify.HintedList
+	for range 9 {
+		submitted = append(submitted, n.submitTransfers(2, 1)...)
+		n.runFor(100 * time.Millisecond)
+	}
+	n.requireCommitted(submitted, n.commitBlock(0))
+	require.NotZero(t, n.countDelivered(KindBatchRequest))
+	require.Equal(t, 9*11, n.countDelivered(KindBatch))
+}
+
+func TestOriginLeavesSilentAndRestartedOwners(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.planes[0] = n.newPlane(0, 1)
+	submitted := n.submitTransfers(2, 5)
+	n.requireCommitted(submitted, n.commitBlock(3))
+	require.NotZero(t, n.planes[3].store.laneByID[ID{Owner: 1}].settled)
+	require.Zero(t, n.planes[3].store.openLane(ID{Owner: 0}).highest)
+}
+
+func TestOriginSendsNothingAgainWhileAllLanesAreSlow(t *testing.T) {
+	n := newRegionalNetwork(t)
+	var forwardDelay time.Duration
+	n.isDropped = func(sent envelope) bool {
+		if sent.message.Kind() == KindForward {
+			n.scheduleCall(n.now+forwardDelay, func() {
+				n.delivered = append(n.delivered, sent)
+				n.perform(sent.to, n.planes[sent.to].HandleMessage(n.now, n.keys[sent.from].PublicKey(), sent.message))
+			})
+		}
+		return sent.message.Kind() == KindForward
+	}
+	var submitted sigverify.HintedList
+	for _, forwardDelay = range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		submitted = append(submitted, n.submitTransfers(2, 40)...)
+		n.runFor(time.Second)
+	}
+	n.requireCommitted(submitted, n.commitBlock(3))
+	require.Equal(t, 2, n.countDelivered(KindForward))
+}
+
+func TestProposerIncludesWhatEveryOwnerCensors(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.isDropped = func(sent envelope) bool {
+		return sent.message.Kind() == KindForward && n.layout.isAssigned(uint16(sent.to))
+	}
+	for _, plane := range n.planes {
+		plane.SetProposers(n.keys[7].PublicKey())
+	}
+	submitted := n.submitTransfers(2, 5)
+	n.requireCommitted(submitted, n.commitBlock(7))
+}
+
+func TestOriginLeavesOwnerThatEchoesOnlyToIt(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.isDropped = func(sent envelope) bool { return sent.from == 0 }
+	submitted := n.submitTransfers(0, 5)
+	n.runFor(time.Second)
+	for range 4 {
+		n.finishHeight(Commit{HasRanges: true})
+	}
+	n.isDropped = func(envelope) bool { return false }
+	n.requireCommitted(submitted, n.commitBlock(3))
+}
+
+func TestExcludedTransactionIsSentAgainUntilItExpires(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.submitTransfers(2, 1)
+	for _, timeMs := range []uint64{1, 2, testExpiryMs} {
+		n.runFor(time.Second)
+		block := n.proposeBlock(3)
+		require.Len(t, block.Transactions, 1)
+		n.finishHeight(Commit{TimeMs: timeMs, Ranges: block.Ranges, HasRanges: true})
+	}
+	require.Zero(t, n.planes[2].CountPending())
+}
+
+func TestHandOverLosesNothing(t *testing.T) {
+	n := newRegionalNetwork(t)
+	next, submitted := NewLayout(1, n.validators, listRegionNames(4, 4, 4)), n.submitTransfers(2, 5)
+	n.runFor(time.Millisecond)
+	for _, plane := range n.planes {
+		plane.SetTerms(next, n.layout)
+	}
+	submitted = append(submitted, n.submitTransfers(2, 5)...)
+	n.requireCommitted(submitted, n.commitBlock(3))
+	require.Equal(t, 2, n.countDelivered(KindForward))
+
+	// A change of the set can close a term at once. The origins then send its transactions again.
+	submitted = n.submitTransfers(2, 5)
+	n.runFor(time.Second)
+	for _, plane := range n.planes {
+		plane.SetTerms(NewLayout(2, n.validators, nil))
+	}
+	n.requireCommitted(submitted, n.commitBlock(3))
+}
+
+func TestEquivocationResolvesToProposersVersion(t *testing.T) {
+	n := newRegionalNetwork(t)
+	named, other := n.createTransfers(2), n.createTransfers(2)
+	n.isDropped = func(sent envelope) bool { return sent.from != 0 }
+	for index := 1; index < len(n.planes); index++ {
+		list := other
+		if index == 3 {
+			list = named
+		}
+		first := n.forgeBatch(0, nil, list[:1])
+		n.sendMessage(0, index, first)
+		n.sendMessage(0, index, n.forgeBatch(0, first, list[1:]))
+	}
+	n.runFor(time.Second)
+	n.isDropped = func(envelope) bool { return false }
+	n.requireCommitted(named, n.commitBlock(3))
+	require.True(t, n.planes[5].store.laneByID[ID{}].isFaulty)
+}
+
+func TestBrokenChainIsNotProposed(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.sendMessage(0, 3, n.forgeBatch(0, nil, n.createTransfers(1)))
+	n.sendMessage(0, 3, n.forgeBatch(0, n.forgeBatch(0, nil, n.createTransfers(1)), n.createTransfers(1)))
+	n.runFor(testRoundTrip)
+	require.Empty(t, n.planes[3].SelectRanges(SelectionLimits{MaxUnits: 10}))
+}
+
+func TestInvalidSignatureIsReportedAndClosesLane(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.sendMessage(0, 3, n.forgeBatch(0, nil, slices.Concat(n.createTransfers(2), n.createForgery())))
+	n.runFor(testRoundTrip)
+	require.Equal(t, []int{2}, n.proposeBlock(3).InvalidIndexes)
+	require.Empty(t, n.planes[5].SelectRanges(SelectionLimits{MaxUnits: 10}))
+}
+
+func TestOwnerDropsInvalidSignatureAndBansItsOrigin(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.sendMessage(3, 0, Forward{contents: packContents(n.createForgery(), broadcast.FormatPacked)})
+	n.runFor(time.Second)
+	n.sendMessage(3, 0, Forward{contents: packContents(n.createTransfers(1), broadcast.FormatPacked)})
+	submitted := n.submitTransfers(2, 1)
+	n.requireCommitted(submitted, n.commitBlock(5))
+	require.False(t, n.planes[5].store.laneByID[ID{}].isFaulty)
+}
+
+func TestUnauthorizedBatchesAreIgnored(t *testing.T) {
+	n := newRegionalNetwork(t)
+	wronglySigned, misrouted := n.forgeBatch(0, nil, n.createTransfers(1)), n.forgeBatch(4, nil, n.createTransfers(1))
+	wronglySigned.Signature[0] ^= 1
+	misrouted.Relays[0] = misrouted.Relays[1]
+	misrouted.Signature = n.keys[4].Sign(misrouted.computeHash(protocol.Hash{}))
+	for _, batch := range []*Batch{wronglySigned, misrouted, n.forgeBatch(2, nil, n.createTransfers(1))} {
+		n.sendMessage(0, 3, batch)
+	}
+	n.runFor(time.Second)
+	require.Empty(t, n.planes[3].ListTips())
+}
+
+func TestFloodingOwnerIsBoundedByWindow(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.isDropped = func(sent envelope) bool { return sent.from != 0 }
+	list := n.createTransfers(100)
+	var batch *Batch
+	for range 100 {
+		batch = n.forgeBatch(0, batch, list)
+		batch.Settled = batch.Sequence - 1
+		batch.Signature = n.keys[0].Sign(batch.computeHash(protocol.Hash{}))
+		n.sendMessage(0, 3, batch)
+	}
+	n.runFor(time.Second)
+	store := n.planes[3].store
+	require.Len(t, store.laneByID[ID{}].byHash, store.window.getReceiveLimit(n.layout)/100)
+}
+
+func TestDistantSequencesCauseBoundedGaps(t *testing.T) {
+	n := newRegionalNetwork(t)
+	distant := &Batch{Header: Header{Position: Position{Sequence: maxRangeLength - 1}}}
+	n.sendMessage(0, 3, n.forgeBatch(0, distant, n.createTransfers(1)))
+	invented := Ranges{{Position: Position{Lane: ID{Owner: 4}, Sequence: maxRangeLength}, Count: maxRangeLength, Tip: protocol.Hash{1}}}
+	n.perform(3, n.planes[3].CollectRanges(n.now, n.keys[7].PublicKey(), invented))
+	n.runFor(time.Second)
+	require.Len(t, n.planes[3].repairer.gaps, 2*maxScanLength+1)
+	require.Empty(t, n.collected)
+	n.finishHeight(Commit{HasRanges: true})
+	require.Len(t, n.planes[3].repairer.gaps, maxScanLength)
+}
+
+func TestRepliesToOnePeerAreBounded(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.submitTransfers(2, 40)
+	n.runFor(time.Second)
+	n.delivered = nil
+	for range 100 {
+		n.sendMessage(7, 3, BatchRequest{Position: Position{Sequence: 1}})
+	}
+	n.sendMessage(8, 3, BatchRequest{Position: Position{Sequence: 1}})
+	n.runFor(time.Second)
+	require.Equal(t, 5+1, n.countDelivered(KindBatch), "half of a budget of 375 units is 5 batches")
+}
+
+func TestFailedRoundNamesOnlyQuorumTips(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.submitTransfers(2, 1)
+	n.runFor(time.Second)
+	n.isDropped = func(sent envelope) bool { return sent.message.Kind() == KindBatch }
+	n.submitTransfers(0, 1)
+	n.runFor(100 * time.Millisecond)
+	fed := n.planes[0].store.laneByID[ID{}].bySequence[2].Batch
+	n.perform(3, n.planes[3].HandleMessage(n.now, n.keys[0].PublicKey(), fed))
+	proposer, limits := n.planes[3], SelectionLimits{MaxUnits: 10, Reporters: n.validators}
+	for index, plane := range n.planes {
+		require.Equal(t, index > 8, len(proposer.SelectRanges(limits)) > 0, "after %d reports", index)
+		proposer.RecordTips(n.keys[index].PublicKey(), plane.ListTips())
+	}
+	require.EqualValues(t, 1, proposer.SelectRanges(limits)[0].Sequence)
+	require.EqualValues(t, 2, proposer.SelectRanges(SelectionLimits{MaxUnits: 10})[0].Sequence)
+}
+
+func TestLaneThatFeedsOnlyProposersIsAvoided(t *testing.T) {
+	n := newRegionalNetwork(t)
+	var batch *Batch
+	feedProposer := func(proposer int) {
+		n.isDropped = func(sent envelope) bool { return sent.from != 0 }
+		for range 8 {
+			batch = n.forgeBatch(0, batch, n.createTransfers(1))
+			n.sendMessage(0, proposer, batch)
+		}
+		n.runFor(testRoundTrip)
+		n.isDropped = func(envelope) bool { return false }
+	}
+	feedProposer(3)
+	require.Len(t, n.commitBlock(3), 8)
+	feedProposer(7)
+	submitted := n.submitTransfers(2, 1)
+	n.requireCommitted(submitted, n.commitBlock(7))
+}
+
+func TestLaggingValidatorPullsSettledBatchBySequence(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.submitTransfers(2, 1)
+	for _, expectedCount := range []int{1, 1, 0} {
+		n.commitBlock(3)
+		n.delivered = nil
+		n.sendMessage(7, 3, BatchRequest{Position: Position{Sequence: 1}})
+		n.runFor(testRoundTrip)
+		require.Equal(t, expectedCount, n.countDelivered(KindBatch))
+	}
+}
+
+func TestValidatorRejoinsLaneAfterDownloadedBlock(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.submitTransfers(2, 1)
+	n.commitBlock(3)
+	n.planes[7] = n.newPlane(7, 1)
+	n.planes[7].FinishHeight(n.now, Commit{TimeMs: 1})
+	submitted := n.submitTransfers(2, 1)
+	n.requireCommitted(submitted, n.commitBlock(7))
+	require.Zero(t, n.countDelivered(KindBatchRequest))
+}
+
+func TestOverloadRefusesPaymentsAndServesOriginsInTurn(t *testing.T) {
+	n := newRegionalNetwork(t)
+	submitted := n.submitTransfers(2, 4000)
+	n.runFor(4 * time.Second)
+	for _, held := range n.planes[5].store.lanes {
+		require.Less(t, held.unsettledUnits, n.planes[5].store.window.getSendLimit(n.layout)+n.planes[5].config.BatchUnits)
+	}
+	_, err := n.planes[2].Submit(n.now, n.createTransfers(1)[0])
+	require.ErrorIs(t, err, ErrOverloaded)
+
+	urgent := sigverify.HintedList{n.signTransfer(systemNonce)}
+	effects, err := n.planes[2].Submit(n.now, urgent[0])
+	require.NoError(t, err)
+	n.perform(2, effects)
+	urgent = append(urgent, n.submitTransfers(3, 10)...)
+	first, second := n.commitBlock(5), n.commitBlock(5)
+	for _, transaction := range urgent {
+		require.Contains(t, listIDs(second), transaction.ID().String())
+	}
+	n.requireCommitted(slices.Concat(submitted, urgent), slices.Concat(first, second, n.commitBlock(5), n.commitBlock(5)))
+	require.False(t, n.planes[2].IsOverloaded(n.now))
+}
+
+func TestAcknowledgementReportsVerificationBacklog(t *testing.T) {
+	n := newRegionalNetwork(t)
+	plane, first := n.planes[3], n.forgeBatch(0, nil, n.createTransfers(1))
+	plane.HandleMessage(n.now, n.keys[0].PublicKey(), first)
+	plane.Advance(n.now + verificationDelay) // The task that this starts never ends.
+	second := n.forgeBatch(0, first, n.createTransfers(1))
+	require.Contains(t, plane.HandleMessage(n.now+verificationDelay+time.Second, n.keys[0].PublicKey(), second),
+		effect.Send{Message: BatchAcknowledgement{second.Position, 1000}, Recipients: []protocol.PublicKey{n.keys[0].PublicKey()}})
+}
+
+func TestPacerIgnoresMinorityOfLateAcknowledgements(t *testing.T) {
+	parameters := NewParameters(time.Second)
+	paced := pacer{parameters: &parameters}
+	for index := range 2 * delaySampleCount {
+		paced.recordDelay(time.Duration(index%3/2) * time.Hour)
+	}
+	require.Equal(t, parameters.PacingGain, paced.computeGain())
+	for range delaySampleCount/2 + 1 {
+		paced.recordDelay(time.Second)
+	}
+	require.Equal(t, minPacingGain, paced.computeGain())
+}

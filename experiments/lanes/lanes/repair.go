@@ -1,0 +1,232 @@
+package lanes
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
+	maxRepairDelay = time.Second
+	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
+	maxLaneRequests = 16
+	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
+	maxScanLength = 64
+	// retryDelay follows a refusal, once for each earlier attempt.
+	retryDelay = 10 * time.Millisecond
+	// replyTimeout is added to two round trips and the repair delay.
+	replyTimeout = 100 * time.Millisecond
+	// silenceDuration is how long a holder that did not answer is asked only as a last resort.
+	silenceDuration = 30 * time.Second
+	// replyPeriod is the period of the budgets for replies.
+	replyPeriod = 250 * time.Millisecond
+)
+
+// gap is a batch that is known to exist and has not arrived.
+type gap struct {
+	BatchRequest
+	lane  *lane
+	dueAt time.Duration
+	// demand is the proposal that names the batch, or nil.
+	demand       *demand
+	attemptCount int
+	// holder has the unanswered request if isAwaited.
+	holder    protocol.PublicKey
+	isAwaited bool
+}
+
+// repairer pulls each missing batch from one peer at a time, and answers the requests of others.
+type repairer struct {
+	store *store
+	gaps  []*gap
+	timer timer
+	// delay is how long a batch is missing before it is requested.
+	delay time.Duration
+	// replied counts the units of all recent replies, and repliedTo those to each validator.
+	replied     meter
+	repliedTo   map[protocol.PublicKey]*meter
+	silentUntil map[protocol.PublicKey]time.Duration
+}
+
+func (r *repairer) findGap(position Position, hash protocol.Hash) *gap {
+	for _, missing := range r.gaps {
+		if missing.Position == position && (missing.Hash == hash || missing.Hash == protocol.Hash{} || hash == protocol.Hash{}) {
+			return missing
+		}
+	}
+	return nil
+}
+
+// addGap starts the timer of a missing batch, unless it runs already.
+func (r *repairer) addGap(now time.Duration, held *lane, request BatchRequest, requiredBy *demand) effect.List {
+	missing := r.findGap(request.Position, request.Hash)
+	if missing == nil {
+		missing = &gap{BatchRequest: request, lane: held, dueAt: now + r.delay}
+		r.gaps = append(r.gaps, missing)
+	}
+	missing.Hash, missing.demand = cmp.Or(missing.Hash, request.Hash), cmp.Or(requiredBy, missing.demand)
+	return r.timer.schedule(missing.dueAt)
+}
+
+// scanLane records the gaps below the highest batch, at most maxScanLength beyond the contiguous tip.
+func (r *repairer) scanLane(now time.Duration, held *lane) (effects effect.List) {
+	for held.scanned = max(held.scanned, held.contiguous); held.scanned < min(held.highest, held.contiguous+maxScanLength); {
+		if held.scanned++; held.bySequence[held.scanned] == nil {
+			effects.Add(r.addGap(now, held, BatchRequest{Position: Position{Lane: held.id, Sequence: held.scanned}}, nil)...)
+		}
+	}
+	return effects
+}
+
+// removeGap follows the arrival of its batch.
+func (r *repairer) removeGap(now time.Duration, filled *gap) effect.List {
+	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool { return missing == filled })
+	if filled.attemptCount == 0 {
+		return nil
+	}
+	return r.timer.schedule(now)
+}
+
+func (r *repairer) recordDuplicate() { r.delay = min(maxRepairDelay, 2*r.delay) }
+
+// recordBatch lowers the delay: quickly while requests supply batches, and otherwise within about 15 s. A needless
+// request costs goodput on a full link, so one duplicate undoes 11 such requests or 700 other batches.
+func (r *repairer) recordBatch(wasRequested bool) {
+	divisor := time.Duration(1024)
+	if wasRequested {
+		divisor = 16
+	}
+	r.delay = max(r.store.config.RepairDelay, r.delay-r.delay/divisor)
+}
+
+// dropObsolete forgets the proposals of a committed height, and the gaps that no later proposal can need.
+func (r *repairer) dropObsolete(now time.Duration) {
+	clear(r.repliedTo)
+	maps.DeleteFunc(r.silentUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
+	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool {
+		missing.demand, missing.Hash = nil, protocol.Hash{}
+		return !r.isNeeded(missing) || missing.Sequence > missing.lane.highest
+	})
+}
+
+func (r *repairer) isNeeded(missing *gap) bool {
+	if missing.lane.findBatch(missing.BatchRequest) != nil || r.store.laneByID[missing.Lane] != missing.lane {
+		return false
+	}
+	return missing.demand != nil || (!missing.lane.isFaulty && missing.lane.isInSpan(missing.Sequence))
+}
+
+func (r *repairer) advance(now time.Duration) (effects effect.List) {
+	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool { return !r.isNeeded(missing) })
+	awaitedCounts := map[*lane]int{}
+	for _, missing := range r.gaps {
+		if missing.isAwaited && now < missing.dueAt {
+			awaitedCounts[missing.lane]++
+		}
+	}
+	for _, missing := range r.gaps {
+		if now >= missing.dueAt {
+			if missing.isAwaited {
+				r.silentUntil[missing.holder], missing.isAwaited = now+silenceDuration, false
+			}
+			if awaitedCounts[missing.lane] >= maxLaneRequests {
+				continue // An answer or a timeout of that lane causes the next call.
+			}
+			awaitedCounts[missing.lane]++
+			missing.holder, missing.isAwaited = r.chooseHolder(now, missing), true
+			missing.dueAt = now + 2*r.store.config.Peers.GetRoundTrip(missing.holder) + r.delay + replyTimeout
+			missing.attemptCount++
+			effects.Send(missing.BatchRequest, missing.holder)
+		}
+		effects.Add(r.timer.schedule(missing.dueAt)...)
+	}
+	return effects
+}
+
+// chooseHolder cycles through the nearest other region, the own one, the validator that must have the batch,
+// and a further region. The first gap usually means a failed relay, so this node's neighbors lack the batch too.
+func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.PublicKey {
+	const cycleLength = 4
+	layout, peers := missing.lane.layout, r.store.config.Peers
+	source := missing.lane.getOwnerKey()
+	if missing.demand != nil {
+		source = missing.demand.proposer
+	}
+	// Starting at the own index spreads the requests of a region over all holders.
+	selfIndex, _ := layout.validators.FindIndex(r.store.self)
+	offset := selfIndex/len(layout.regions) + selfIndex + int(missing.Sequence) + missing.attemptCount/cycleLength
+	var own, others []protocol.PublicKey
+	for regionIndex, region := range layout.regions {
+		if key, found := r.findHolder(now, layout, region, offset); found && regionIndex == layout.regionOf[selfIndex] {
+			own = append(own, key)
+		} else if found {
+			others = append(others, key)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b protocol.PublicKey) int { return cmp.Compare(peers.GetRoundTrip(a), peers.GetRoundTrip(b)) })
+	candidates := slices.Insert(others, min(1, len(others)), own...)
+	isSourceUsable := source != r.store.self && peers.IsLive(source) && now >= r.silentUntil[source]
+	switch step := missing.attemptCount % cycleLength; {
+	case len(candidates) == 0 || (step == 2 && isSourceUsable):
+		return source
+	case step < 2:
+		return candidates[step%len(candidates)]
+	default:
+		return candidates[(step+missing.attemptCount/cycleLength)%len(candidates)]
+	}
+}
+
+// findHolder returns the first member of candidates from offset on that is live and has
+// answered. If all have been silent, which congestion can cause, it returns the first live one.
+func (r *repairer) findHolder(now time.Duration, layout *Layout, candidates region, offset int) (holder protocol.PublicKey, found bool) {
+	for step := range candidates.members {
+		index := candidates.members[(offset+step)%len(candidates.members)]
+		key, isSpared := layout.getKey(index), index == candidates.owners[0] && len(candidates.members) > 2
+		if key == r.store.self || isSpared || !r.store.config.Peers.IsLive(key) {
+			continue
+		}
+		if now >= r.silentUntil[key] {
+			return key, true
+		}
+		if !found {
+			holder, found = key, true
+		}
+	}
+	return holder, found
+}
+
+func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKey, position Position) (effects effect.List) {
+	for _, missing := range r.gaps {
+		if missing.Position == position && missing.isAwaited && missing.holder == sender {
+			missing.isAwaited, missing.dueAt = false, now+min(maxRepairDelay, time.Duration(missing.attemptCount-1)*retryDelay)
+			effects.Add(r.timer.schedule(missing.dueAt)...)
+		}
+	}
+	return effects
+}
+
+// serveRequest keeps all replies within the committed rate, and those to one validator within half
+// of it. Requests therefore at most double a holder's traffic, and one peer cannot use the whole budget.
+func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, request BatchRequest) effect.List {
+	held := r.store.laneByID[request.Lane]
+	if held == nil {
+		return effect.SendTo(BatchUnavailable{request.Position}, sender)
+	}
+	if r.repliedTo[sender] == nil {
+		r.repliedTo[sender] = new(meter)
+	}
+	batch, repliedTo, budget := held.findBatch(request), r.repliedTo[sender], r.store.window.rate*replyPeriod.Seconds()
+	r.replied.add(now, replyPeriod, 0)
+	repliedTo.add(now, replyPeriod, 0)
+	if batch == nil || r.replied.sum >= budget || repliedTo.sum >= budget/2 {
+		return effect.SendTo(BatchUnavailable{request.Position}, sender)
+	}
+	r.replied.add(now, replyPeriod, batch.units)
+	repliedTo.add(now, replyPeriod, batch.units)
+	return effect.SendTo(batch.Batch, sender)
+}

@@ -1,0 +1,119 @@
+package voting
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/election"
+)
+
+const (
+	// minSampledCount makes it unlikely, at 3^-24, that faulty validators supply all sampled collectors of a height.
+	minSampledCount = 24
+	// maxGroupSize bounds the recipients of a collector's bundle. A larger region is split into groups.
+	maxGroupSize = 50
+)
+
+// assignment names the collectors of one height.
+type assignment struct {
+	// collectors has the farthest first.
+	collectors []*peers.Peer
+	// group holds the indexes of the validators that share their collectors with this node, and groupCollectors
+	// those collectors. Both are nil if the collectors are sampled, or this node has no region.
+	group           []int
+	groupCollectors []*peers.Peer
+}
+
+// assignCollectors takes two collectors from each regional group, or else samples them from the whole set.
+func assignCollectors(view *peers.View) (assigned assignment) {
+	if !view.HasCollectors() && !view.RelaysFirstRound() {
+		return assignment{}
+	}
+	if groups := listGroups(view); groups == nil {
+		assigned.collectors = sampleCollectors(view)
+	} else {
+		isLive := selectLivenessTest(view)
+		for _, group := range groups {
+			collectors := selectGroupCollectors(view, group, isLive)
+			assigned.collectors = append(assigned.collectors, collectors...)
+			if slices.Contains(group, view.SelfIndex()) {
+				assigned.group, assigned.groupCollectors = group, collectors
+			}
+		}
+	}
+	roundTrips := measureRoundTrips(assigned.collectors)
+	slices.SortStableFunc(assigned.collectors, func(a, b *peers.Peer) int { return cmp.Compare(roundTrips[b], roundTrips[a]) })
+	return assigned
+}
+
+// sampleCollectors draws by power from the set and the height alone, as release 5 does, so all validators agree. The count grows
+// with the square root of the set's size, which balances a collector's messages to other collectors and to subscribers.
+func sampleCollectors(view *peers.View) (collectors []*peers.Peer) {
+	validators, power := view.Validators(), uint64(0)
+	for index := range (election.Schedule{}).NewRanking(validators, view.Height(), math.MaxUint32).All {
+		collectors, power = append(collectors, view.At(index)), power+validators.At(index).Power
+		if count := len(collectors); 2*count*count >= 3*view.Len() && (count >= minSampledCount || validators.ExceedsOneThird(power)) {
+			break
+		}
+	}
+	return collectors
+}
+
+// listGroups returns the validator indexes of each group. It returns nil if most validators lack a region,
+// or if the regions are so small that their collectors would send more messages than sampled ones.
+func listGroups(view *peers.View) (groups [][]int) {
+	var regions [][]int
+	positions, memberCount := map[string]int{}, 0
+	for index, name := range view.Membership().Regions.Names {
+		if name == "" {
+			continue
+		}
+		position, found := positions[name]
+		if !found {
+			position = len(regions)
+			positions[name], regions = position, append(regions, nil)
+		}
+		regions[position], memberCount = append(regions[position], index), memberCount+1
+	}
+	for _, region := range regions {
+		groupCount := (len(region) + maxGroupSize - 1) / maxGroupSize
+		for number := range groupCount {
+			groups = append(groups, region[number*len(region)/groupCount:(number+1)*len(region)/groupCount])
+		}
+	}
+	if 2*memberCount <= view.Len() || 2*len(groups) > minSampledCount && len(groups)*len(groups) > view.Len() {
+		return nil
+	}
+	return groups
+}
+
+// selectLivenessTest judges collectors as the pacemaker judges proposers, by facts on which nearly all validators agree.
+// A disagreement costs time only if it concerns both collectors of a group.
+func selectLivenessTest(view *peers.View) func(validatorIndex int) bool {
+	isVoting := func(index int) bool { return view.IsOffering(index) && view.HasVotedRecently(index) }
+	// A node that has just started has seen no votes, and at genesis no offer has begun.
+	for _, test := range []func(int) bool{isVoting, view.IsOffering} {
+		if view.ExceedsOneThird(test) {
+			return test
+		}
+	}
+	return view.IsAvailable
+}
+
+// selectGroupCollectors returns up to two live members of group. The first rotates with each height, and its distance
+// to the second with each rotation, so that no two validators always serve together.
+func selectGroupCollectors(view *peers.View, group []int, isLive func(validatorIndex int) bool) (collectors []*peers.Peer) {
+	height, size := view.Height(), uint64(len(group))
+	for _, start := range [...]uint64{height, height + 1 + height/size%max(size-1, 1)} {
+		for offset := range size {
+			index := group[(start+offset)%size]
+			if member := view.At(index); isLive(index) && !slices.Contains(collectors, member) {
+				collectors = append(collectors, member)
+				break
+			}
+		}
+	}
+	return collectors
+}
