@@ -8,7 +8,7 @@ A transaction's bytes belong to one proposer's turn. The erasure code sends them
 
 **Build lanes for version 6, without signature hints.** They need 153 bytes for a transfer where the stream of 150 validators needs 257 (395 with hints), add none in a failed round, and carry 10,000 tx/s at 50 Mbit/s with the latency of an unlimited link. They did not win under packet loss, and nothing here shows a gain on fast links, where the processors are the limit.
 
-[`experiments/lanes/lanes`](../experiments/lanes/lanes) is the core, and its package comment describes the design. The command around it adds load, faults and a Paxos with the ledger's steps and message sizes.
+[`internal/consensus/lanes`](../internal/consensus/lanes) is the core, and its package comment describes the design. Its prototype is `experiments/lanes` of commit 1fae8034, whose command adds load, faults and a Paxos with the ledger's steps and message sizes.
 
 ## Method, and what the figures omit
 

@@ -7,16 +7,22 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/sendqueue"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
 const (
+	// minRepairDelay is the least time for which a batch is missing before it is requested.
+	minRepairDelay = 60 * time.Millisecond
 	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
 	maxRepairDelay = time.Second
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
 	maxLaneRequests = 16
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
 	maxScanLength = 64
+	// Beyond maxGaps, a range records only the gap at which its walk has stopped.
+	maxGaps = 1024
 	// retryDelay follows a refusal, once for each earlier attempt.
 	retryDelay = 10 * time.Millisecond
 	// replyTimeout is added to two round trips and the repair delay.
@@ -29,11 +35,13 @@ const (
 
 // gap is a batch that is known to exist and has not arrived.
 type gap struct {
-	BatchRequest
+	wire.BatchRequest
 	lane  *lane
 	dueAt time.Duration
 	// demand is the proposal that names the batch, or nil.
-	demand       *demand
+	demand *demand
+	// reporter, unless it is zero, has reported a tip beyond the batch.
+	reporter     protocol.PublicKey
 	attemptCount int
 	// holder has the unanswered request if isAwaited.
 	holder    protocol.PublicKey
@@ -53,7 +61,7 @@ type repairer struct {
 	silentUntil map[protocol.PublicKey]time.Duration
 }
 
-func (r *repairer) findGap(position Position, hash protocol.Hash) *gap {
+func (r *repairer) findGap(position wire.Position, hash protocol.Hash) *gap {
 	for _, missing := range r.gaps {
 		if missing.Position == position && (missing.Hash == hash || missing.Hash == protocol.Hash{} || hash == protocol.Hash{}) {
 			return missing
@@ -62,22 +70,44 @@ func (r *repairer) findGap(position Position, hash protocol.Hash) *gap {
 	return nil
 }
 
-// addGap starts the timer of a missing batch, unless it runs already.
-func (r *repairer) addGap(now time.Duration, held *lane, request BatchRequest, requiredBy *demand) effect.List {
+func (g *gap) isDemanded() bool { return g.demand != nil && !g.demand.isDropped }
+
+func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
+
+// openGap returns the gap of request. A new one is due after the delay, which the caller must schedule.
+func (r *repairer) openGap(now time.Duration, held *lane, request wire.BatchRequest) *gap {
 	missing := r.findGap(request.Position, request.Hash)
 	if missing == nil {
 		missing = &gap{BatchRequest: request, lane: held, dueAt: now + r.delay}
 		r.gaps = append(r.gaps, missing)
 	}
-	missing.Hash, missing.demand = cmp.Or(missing.Hash, request.Hash), cmp.Or(requiredBy, missing.demand)
+	missing.Hash = cmp.Or(missing.Hash, request.Hash)
+	return missing
+}
+
+func (r *repairer) addDemandedGap(now time.Duration, held *lane, request wire.BatchRequest, requiredBy *demand) effect.List {
+	missing := r.openGap(now, held, request)
+	if !missing.isDemanded() || missing.demand.source.IsCopy {
+		missing.demand = requiredBy
+	}
 	return r.timer.schedule(missing.dueAt)
+}
+
+// pullTip records the gaps that keep held from a tip that reporter claims, at most maxLaneRequests at a time.
+func (r *repairer) pullTip(now time.Duration, held *lane, sequence uint32, reporter protocol.PublicKey) (effects effect.List) {
+	for next := held.highest + 1; next <= min(sequence, held.contiguous+maxLaneRequests) && !r.isFull(); next++ {
+		missing := r.openGap(now, held, wire.BatchRequest{Position: held.getPosition(next)})
+		missing.reporter = reporter
+		effects.Add(r.timer.schedule(missing.dueAt)...)
+	}
+	return effects
 }
 
 // scanLane records the gaps below the highest batch, at most maxScanLength beyond the contiguous tip.
 func (r *repairer) scanLane(now time.Duration, held *lane) (effects effect.List) {
 	for held.scanned = max(held.scanned, held.contiguous); held.scanned < min(held.highest, held.contiguous+maxScanLength); {
 		if held.scanned++; held.bySequence[held.scanned] == nil {
-			effects.Add(r.addGap(now, held, BatchRequest{Position: Position{Lane: held.id, Sequence: held.scanned}}, nil)...)
+			effects.Add(r.timer.schedule(r.openGap(now, held, wire.BatchRequest{Position: held.getPosition(held.scanned)}).dueAt)...)
 		}
 	}
 	return effects
@@ -101,12 +131,12 @@ func (r *repairer) recordBatch(wasRequested bool) {
 	if wasRequested {
 		divisor = 16
 	}
-	r.delay = max(r.store.config.RepairDelay, r.delay-r.delay/divisor)
+	r.delay = max(minRepairDelay, r.delay-r.delay/divisor)
 }
 
 // dropObsolete forgets the proposals of a committed height, and the gaps that no later proposal can need.
 func (r *repairer) dropObsolete(now time.Duration) {
-	clear(r.repliedTo)
+	maps.DeleteFunc(r.repliedTo, func(_ protocol.PublicKey, replied *meter) bool { return now >= replied.updatedAt+4*replyPeriod })
 	maps.DeleteFunc(r.silentUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
 	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool {
 		missing.demand, missing.Hash = nil, protocol.Hash{}
@@ -118,7 +148,7 @@ func (r *repairer) isNeeded(missing *gap) bool {
 	if missing.lane.findBatch(missing.BatchRequest) != nil || r.store.laneByID[missing.Lane] != missing.lane {
 		return false
 	}
-	return missing.demand != nil || (!missing.lane.isFaulty && missing.lane.isInSpan(missing.Sequence))
+	return missing.isDemanded() || (!missing.lane.ownership.isFaulty && missing.lane.isInSpan(missing.Sequence))
 }
 
 func (r *repairer) advance(now time.Duration) (effects effect.List) {
@@ -152,13 +182,14 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 // and a further region. The first gap usually means a failed relay, so this node's neighbors lack the batch too.
 func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.PublicKey {
 	const cycleLength = 4
-	layout, peers := missing.lane.layout, r.store.config.Peers
-	source := missing.lane.getOwnerKey()
-	if missing.demand != nil {
-		source = missing.demand.proposer
+	layout, peers := missing.lane.ownership.layout, r.store.config.Peers
+	source := cmp.Or(missing.reporter, missing.lane.ownership.getKey())
+	if missing.isDemanded() {
+		source = missing.demand.source.Proposer
 	}
 	// Starting at the own index spreads the requests of a region over all holders.
 	selfIndex, _ := layout.validators.FindIndex(r.store.self)
+	selfIndex = max(0, selfIndex)
 	offset := selfIndex/len(layout.regions) + selfIndex + int(missing.Sequence) + missing.attemptCount/cycleLength
 	var own, others []protocol.PublicKey
 	for regionIndex, region := range layout.regions {
@@ -200,7 +231,7 @@ func (r *repairer) findHolder(now time.Duration, layout *Layout, candidates regi
 	return holder, found
 }
 
-func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKey, position Position) (effects effect.List) {
+func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKey, position wire.Position) (effects effect.List) {
 	for _, missing := range r.gaps {
 		if missing.Position == position && missing.isAwaited && missing.holder == sender {
 			missing.isAwaited, missing.dueAt = false, now+min(maxRepairDelay, time.Duration(missing.attemptCount-1)*retryDelay)
@@ -212,10 +243,10 @@ func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKe
 
 // serveRequest keeps all replies within the committed rate, and those to one validator within half
 // of it. Requests therefore at most double a holder's traffic, and one peer cannot use the whole budget.
-func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, request BatchRequest) effect.List {
+func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, request wire.BatchRequest) effect.List {
 	held := r.store.laneByID[request.Lane]
 	if held == nil {
-		return effect.SendTo(BatchUnavailable{request.Position}, sender)
+		return effect.SendTo(wire.BatchUnavailable{Position: request.Position}, sender)
 	}
 	if r.repliedTo[sender] == nil {
 		r.repliedTo[sender] = new(meter)
@@ -224,9 +255,9 @@ func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, re
 	r.replied.add(now, replyPeriod, 0)
 	repliedTo.add(now, replyPeriod, 0)
 	if batch == nil || r.replied.sum >= budget || repliedTo.sum >= budget/2 {
-		return effect.SendTo(BatchUnavailable{request.Position}, sender)
+		return effect.SendTo(wire.BatchUnavailable{Position: request.Position}, sender)
 	}
 	r.replied.add(now, replyPeriod, batch.units)
 	repliedTo.add(now, replyPeriod, batch.units)
-	return effect.SendTo(batch.Batch, sender)
+	return effect.SendTo(batch.createMessage(sendqueue.PriorityRepair), sender)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	minRegions       = 2
 	splitRegionCount = 5
 	minSplitSize     = 4
+	// assignedCount validators of a region may cut batches. If a third of the set is down, all are in one term of 27.
+	assignedCount = 3
 )
 
 // region holds validator indexes. Its groups partition its members.
@@ -24,7 +27,7 @@ type region struct {
 	members []uint16
 	// firstGroup and groupCount locate its groups in Layout.groups.
 	firstGroup, groupCount int
-	// owners holds the owner of its lane, and the standby if there is a second member.
+	// owners holds the owner of its lane, and then the standbys.
 	owners []uint16
 }
 
@@ -39,6 +42,19 @@ type Layout struct {
 	regionOf, groupOf []int
 }
 
+// A term's number holds a period of block time above termShift, and a count of membership changes below.
+const (
+	termPeriodMs = 10_000
+	termShift    = 16
+)
+
+// ListTerms returns the terms that are open after a block with timeMs, for the membership with changeCount. The first is
+// for new transactions. The previous one stays open until its batches have committed, and peers may enter the next earlier.
+func ListTerms(timeMs, changeCount uint64) [3]uint64 {
+	current := timeMs/termPeriodMs<<termShift | changeCount%(1<<termShift)
+	return [...]uint64{current, current - 1<<termShift, current + 1<<termShift}
+}
+
 // NewLayout returns the layout of term. regionNames is nil or has the region of each validator, which may be empty.
 func NewLayout(term uint64, validators *protocol.ValidatorSet, regionNames []string) *Layout {
 	count := validators.Len()
@@ -46,9 +62,9 @@ func NewLayout(term uint64, validators *protocol.ValidatorSet, regionNames []str
 	layout := &Layout{term: term, validators: validators, regionOf: make([]int, count), groupOf: make([]int, count)}
 	for regionIndex, members := range partitionRegions(count, regionNames) {
 		added := region{members: members, firstGroup: len(layout.groups), groupCount: (len(members) + maxGroupSize - 1) / maxGroupSize}
-		for rank := range min(2, len(members)) {
-			// The standby of one term is the owner of the next.
-			added.owners = append(added.owners, members[(term+uint64(rank))%uint64(len(members))])
+		for rank := range min(assignedCount, len(members)) {
+			// The first standby of one term is the owner of the next.
+			added.owners = append(added.owners, members[(term>>termShift+uint64(rank))%uint64(len(members))])
 		}
 		for _, group := range splitEvenly(members, added.groupCount) {
 			for _, index := range group {
@@ -91,6 +107,9 @@ func splitEvenly(members []uint16, partCount int) (parts [][]uint16) {
 	return parts
 }
 
+// Term returns the number of the term.
+func (l *Layout) Term() uint64 { return l.term }
+
 // ListOwners returns the owner of each region's lane, without the standbys.
 func (l *Layout) ListOwners() (owners []uint16) {
 	for _, region := range l.regions {
@@ -127,7 +146,7 @@ func (l *Layout) chooseRelays(owner uint16, sequence uint32, peers Peers) []uint
 
 // hasValidRelays reports whether header names one member of each group. Hence no
 // owner can make a validator receive a batch from more than one correct relay.
-func (l *Layout) hasValidRelays(header *Header) bool {
+func (l *Layout) hasValidRelays(header *wire.BatchHeader) bool {
 	if len(header.Relays) != len(l.groups) {
 		return false
 	}
@@ -141,7 +160,7 @@ func (l *Layout) hasValidRelays(header *Header) bool {
 
 // listRecipients returns the children of sender in the tree of a batch. The owner sends to one relay
 // in each region, that relay to the region's other relays, and each relay to its group.
-func (l *Layout) listRecipients(header *Header, sender uint16) (recipients []uint16) {
+func (l *Layout) listRecipients(header *wire.BatchHeader, sender uint16) (recipients []uint16) {
 	for _, region := range l.regions {
 		relays := header.Relays[region.firstGroup:][:region.groupCount]
 		entry := relays[int(header.Sequence)%len(relays)]
@@ -159,4 +178,9 @@ func (l *Layout) listRecipients(header *Header, sender uint16) (recipients []uin
 		recipients = slices.Concat(recipients, group[start:], group[:start])
 	}
 	return slices.DeleteFunc(recipients, func(index uint16) bool { return index == sender || index == header.Lane.Owner })
+}
+
+func (l *Layout) hasMember(key protocol.PublicKey) bool {
+	_, isMember := l.validators.FindIndex(key)
+	return isMember
 }

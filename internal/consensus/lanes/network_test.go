@@ -21,7 +21,7 @@ import (
 const (
 	testRoundTrip = 10 * time.Millisecond
 	testExpiryMs  = 1_000_000
-	systemNonce   = 1 << 40
+	testMinRate   = 1500
 )
 
 func deriveKey(index int) *protocol.PrivateKey {
@@ -71,14 +71,13 @@ type network struct {
 	// isDropped selects the messages that are lost, and delivered holds the others.
 	isDropped func(envelope) bool
 	delivered []envelope
-	collected map[int]Collected
 	payer     *protocol.PrivateKey
 	nonce     uint64
 }
 
 func newNetwork(t *testing.T, count int, regionNames []string) *network {
 	n := &network{
-		Verifier: sigverify.New(), t: t, now: time.Second, collected: map[int]Collected{}, payer: deriveKey(-1),
+		Verifier: sigverify.New(), t: t, now: time.Second, payer: deriveKey(-1),
 		isDropped: func(envelope) bool { return false },
 	}
 	n.keys, n.validators = newValidators(t, count)
@@ -86,21 +85,31 @@ func newNetwork(t *testing.T, count int, regionNames []string) *network {
 	for index := range count {
 		n.planes, n.wakeTimes = append(n.planes, n.newPlane(index, 0)), append(n.wakeTimes, map[time.Duration]bool{})
 	}
+	n.flushPlanes()
 	return n
 }
 
-// newRegionalNetwork has three regions of four. The owners are 0, 4 and 8, and the standbys 1, 5 and 9.
+func (n *network) flushPlanes() {
+	for index, plane := range n.planes {
+		n.perform(index, plane.Flush(n.now))
+	}
+	n.scheduleCall(n.now+FlushInterval, n.flushPlanes)
+}
+
+// newRegionalNetwork has three regions of four. The owners are 0, 4 and 8, and the next two of each region are standbys.
 func newRegionalNetwork(t *testing.T) *network { return newNetwork(t, 12, listRegionNames(4, 4, 4)) }
 
-func (n *network) newPlane(index int, firstOwnTerm uint64) *Plane {
-	parameters := NewParameters(time.Second)
-	parameters.MinRate = 1500
-	plane := NewPlane(Config{
-		Parameters: parameters, Key: n.keys[index], Peers: n, Verifier: n, Logger: slog.New(slog.DiscardHandler), FirstOwnTerm: firstOwnTerm,
-		IsSystem: func(transaction *protocol.Transaction) bool { return transaction.Nonce() == systemNonce },
-	})
-	plane.SetTerms(n.layout)
+func (n *network) newPlane(index int, nonce uint32) *Plane {
+	plane := NewPlane(-resumptionDuration, Config{Key: n.keys[index], Nonce: nonce, Peers: n, Verifier: n, Logger: slog.New(slog.DiscardHandler)})
+	plane.store.window = newWindow(testMinRate)
+	plane.BeginHeight(Height{Layouts: []*Layout{n.layout}, BlockInterval: time.Second})
 	return plane
+}
+
+func (n *network) setTerms(layouts ...*Layout) {
+	for _, plane := range n.planes {
+		plane.BeginHeight(Height{Layouts: layouts, BlockInterval: time.Second})
+	}
 }
 
 func (*network) IsLive(protocol.PublicKey) bool                { return true }
@@ -144,14 +153,12 @@ func (n *network) perform(index int, effects effect.List) {
 		case effect.Run:
 			require.NoError(n.t, e.Work())
 			n.scheduleCall(n.now, func() { n.perform(index, e.Done(n.now)) })
-		case Collected:
-			n.collected[index] = e
 		}
 	}
 }
 
 func (n *network) sendMessage(from, to int, message wire.Message) {
-	decoded, err := Decode(message.Kind(), codec.Encode(message))
+	decoded, err := wire.Decode(message.Kind(), codec.Encode(message))
 	require.NoError(n.t, err)
 	if sent := (envelope{from, to, decoded}); !n.isDropped(sent) {
 		n.scheduleCall(n.now+testRoundTrip/2, func() {
@@ -184,39 +191,60 @@ func (n *network) createForgery() sigverify.HintedList {
 func (n *network) submitTransfers(origin, count int) sigverify.HintedList {
 	list := n.createTransfers(count)
 	for _, transaction := range list {
-		effects, err := n.planes[origin].Submit(n.now, transaction)
-		require.NoError(n.t, err)
-		n.perform(origin, effects)
+		n.planes[origin].Submit(n.now, transaction, false)
 	}
+	n.perform(origin, n.planes[origin].Flush(n.now))
 	return list
 }
 
 // forgeBatch signs a batch as a faulty owner would, outside its Plane.
-func (n *network) forgeBatch(owner uint16, previous *Batch, list sigverify.HintedList) *Batch {
-	header := Header{Position: Position{Lane: ID{Owner: owner}, Sequence: 1}}
+func (n *network) forgeBatch(owner uint16, previous *wire.Batch, list sigverify.HintedList) *wire.Batch {
+	header := wire.BatchHeader{Position: wire.Position{Lane: wire.LaneID{Owner: owner}, Sequence: 1}}
 	if previous != nil {
-		header.Sequence, header.Previous = previous.Sequence+1, previous.computeHash(protocol.Hash{})
+		header.Sequence, header.Previous = previous.Sequence+1, previous.ComputeHash(protocol.Hash{})
 	}
 	header.Relays = n.layout.chooseRelays(owner, header.Sequence, n)
-	return signBatch(&n.planes[owner].config, header, list)
+	batch, err := signBatch(&n.planes[owner].config, header, list)
+	require.NoError(n.t, err)
+	return &batch
+}
+
+func (n *network) selectRanges(proposer int, requiresReports bool) wire.Ranges {
+	ranges, _ := n.planes[proposer].SelectRanges(SelectionLimits{MaxUnits: 100_000, Validators: n.validators, RequiresReports: requiresReports})
+	return ranges
+}
+
+// collectedBlock is the concatenation of ranges.
+type collectedBlock struct {
+	Part
+	ranges wire.Ranges
 }
 
 // proposeBlock requires that all validators collect the same transactions.
-func (n *network) proposeBlock(proposer int) Collected {
-	ranges, err := codec.Decode(codec.Encode(n.planes[proposer].SelectRanges(SelectionLimits{MaxUnits: 100_000})), ReadRanges)
-	require.NoError(n.t, err)
-	clear(n.collected)
+func (n *network) proposeBlock(proposer int) (block collectedBlock) {
+	ranges := n.selectRanges(proposer, false)
 	for index, plane := range n.planes {
-		n.perform(index, plane.CollectRanges(n.now, n.keys[proposer].PublicKey(), ranges))
+		n.perform(index, plane.RequireRanges(n.now, Source{Proposer: n.keys[proposer].PublicKey()}, ranges))
 	}
-	for deadline := n.now + 3*time.Second; len(n.collected) < len(n.planes); n.runFor(testRoundTrip) {
-		require.Less(n.t, n.now, deadline, "%d validators have collected the proposal", len(n.collected))
+	deadline := n.now + 3*time.Second
+	for index, plane := range n.planes {
+		for ; plane.CountReady(ranges, true) < len(ranges); n.runFor(testRoundTrip) {
+			require.Less(n.t, n.now, deadline, "validator %d has not collected the proposal", index)
+		}
+		collected := collectedBlock{ranges: ranges}
+		for _, part := range plane.ListParts(ranges, 0) {
+			for _, invalidIndex := range part.InvalidIndexes {
+				collected.InvalidIndexes = append(collected.InvalidIndexes, len(collected.Transactions)+invalidIndex)
+			}
+			collected.Transactions = append(collected.Transactions, part.Transactions...)
+		}
+		if index == 0 {
+			block = collected
+		}
+		require.Equal(n.t, listIDs(block.Transactions), listIDs(collected.Transactions))
+		require.Equal(n.t, block.InvalidIndexes, collected.InvalidIndexes)
 	}
-	for _, other := range n.collected {
-		require.Equal(n.t, listIDs(n.collected[proposer].Transactions), listIDs(other.Transactions))
-		require.Equal(n.t, n.collected[proposer].InvalidIndexes, other.InvalidIndexes)
-	}
-	return n.collected[proposer]
+	return block
 }
 
 func (n *network) finishHeight(block Commit) {
@@ -231,7 +259,7 @@ func (n *network) finishHeight(block Commit) {
 func (n *network) commitBlock(proposer int) protocol.Transactions {
 	n.runFor(time.Second)
 	block := n.proposeBlock(proposer)
-	n.finishHeight(Commit{Transactions: block.Transactions, Ranges: block.Ranges, HasRanges: true})
+	n.finishHeight(Commit{Transactions: block.Transactions, Ranges: block.ranges})
 	return block.Transactions
 }
 
@@ -250,7 +278,7 @@ func (n *network) requireCommitted(expected sigverify.HintedList, block protocol
 	sortIDs := func(list protocol.Transactions) []string { return slices.Sorted(slices.Values(listIDs(list))) }
 	require.Equal(n.t, sortIDs(transactions), sortIDs(block))
 	for index, plane := range n.planes {
-		require.Zero(n.t, plane.CountPending(), "validator %d", index)
+		require.Zero(n.t, plane.GetStatus().PendingUnits, "validator %d", index)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -27,11 +28,11 @@ func TestTreeReachesEveryValidatorOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, validators := newValidators(t, test.count)
-			layout := NewLayout(7, validators, test.regionNames)
+			layout := NewLayout(7<<termShift, validators, test.regionNames)
 			require.Len(t, layout.regions, test.regionCount)
 			for _, owner := range append(layout.ListOwners(), 0, uint16(test.count-1)) {
 				for sequence := uint32(1); sequence <= 40; sequence++ {
-					header := &Header{Position: Position{ID{7, owner}, sequence}, Relays: layout.chooseRelays(owner, sequence, new(network))}
+					header := &wire.BatchHeader{Position: wire.Position{Lane: wire.LaneID{Owner: owner}, Sequence: sequence}, Relays: layout.chooseRelays(owner, sequence, new(network))}
 					require.True(t, layout.hasValidRelays(header))
 					expected := slices.Repeat([]int{1}, test.count)
 					expected[owner] = 0
@@ -43,7 +44,7 @@ func TestTreeReachesEveryValidatorOnce(t *testing.T) {
 }
 
 // countCopies returns how often each validator receives the batch with header.
-func countCopies(t *testing.T, layout *Layout, header *Header) []int {
+func countCopies(t *testing.T, layout *Layout, header *wire.BatchHeader) []int {
 	copyCounts := make([]int, layout.validators.Len())
 	for senders := []uint16{header.Lane.Owner}; len(senders) > 0; senders = senders[1:] {
 		recipients := layout.listRecipients(header, senders[0])

@@ -1,0 +1,100 @@
+package laneplane
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/consensus/pacemaker"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// Tips should reach the proposer of round 0 reportLead before its cutoff. It is held
+	// to those that arrive minReportLead before, which leaves it the time to pull what it lacks.
+	reportLead    = 600 * time.Millisecond
+	minReportLead = 250 * time.Millisecond
+	// A correct proposer takes at least this node's block limit over guaranteeDivisor.
+	guaranteeDivisor = 8
+	// sampleCount transactions show which part of the overdue ones a block could have held.
+	sampleCount = 16
+)
+
+// tipsReport records to whom this node has sent its tips at one height.
+type tipsReport struct {
+	// isUrgent means that the parent block has left old batches behind, which its successor may lack too.
+	isUrgent bool
+	slots    []pacemaker.Slot
+	// proposer, unless it is nil, is that of round 0, and got the tips that this node had at sentAt.
+	proposer *peers.Peer
+	sentAt   time.Duration
+}
+
+// reportTips tells the proposer of round 0 what it must include, and that of a later round what it can.
+func (p *Plane) reportTips(now time.Duration, conditions dissemination.SendingConditions) (effects effect.List) {
+	report := &p.current.report
+	sendTips := func(slot pacemaker.Slot) {
+		if slot.Proposer != nil && slot.Proposer != p.Current.Self() && !slices.Contains(report.slots, slot) {
+			report.slots = append(report.slots, slot)
+			effects.Send(wire.Tips{Height: slot.Height, Positions: p.core.ListTips()}, slot.Proposer.Key())
+		}
+	}
+	if round := p.State.Round() + 1; conditions.IsRoundFailing {
+		p.core.RecordLateBlock(now)
+		sendTips(pacemaker.Slot{Proposer: p.proposers.ChooseProposer(p.Current, round), Height: p.Current.Height(), Round: round})
+	}
+	if len(conditions.Cutoffs) == 0 || conditions.Cutoffs[0].Height != p.Current.Height() || conditions.Cutoffs[0].Proposer == nil {
+		return effects
+	}
+	cutoff := conditions.Cutoffs[0]
+	switch lead := cutoff.At - cutoff.Proposer.RoundTrip()/2 - now; {
+	case cutoff.Round > 0:
+		sendTips(cutoff.Slot)
+	case report.proposer == cutoff.Proposer || (lead < minReportLead && !report.isUrgent):
+	case lead > reportLead:
+		effects.Add(effect.Wake{At: now + lead - reportLead})
+	case p.core.GetStatus().HasUnsettled:
+		report.proposer, report.sentAt = cutoff.Proposer, now
+		sendTips(cutoff.Slot)
+	}
+	return effects
+}
+
+// measureInclusion judges the committed block of units by the batches that this node had reported to its proposer in
+// time. Every validator holds them, so a majority can report an omission wherever the transactions entered the network.
+func (p *Plane) measureInclusion(block dissemination.CommittedBlock, units int) dissemination.Inclusion {
+	inclusion := dissemination.Inclusion{IncludedCount: units, GuaranteedCount: p.blockLimit.getUnits() / guaranteeDivisor}
+	report, proposerIndex := p.current.report, block.Head.Header.ProposerIndex
+	if units >= inclusion.GuaranteedCount || proposerIndex == protocol.NoProposer || report.proposer != p.Current.At(int(proposerIndex)) ||
+		report.sentAt+minReportLead > block.InclusionDeadline {
+		return inclusion
+	}
+	overdue := slices.Concat(p.core.ListOverdue(report.sentAt)...)
+	if overdueUnits := flowcontrol.CountUnits(overdue...); overdueUnits > units {
+		inclusion.OmittedCount = min(overdueUnits-units, overdueUnits*p.countOmittedSamples(block, overdue)/sampleCount)
+	}
+	return inclusion
+}
+
+// countOmittedSamples returns how many of sampleCount random ones of overdue the block could have held, but does not. A faulty
+// owner can fill its lane with transactions that a correct proposer must exclude. Only a small block causes these lookups.
+func (p *Plane) countOmittedSamples(block dissemination.CommittedBlock, overdue protocol.Transactions) int {
+	random, timeMs := rand.New(rand.NewPCG(p.nonce, p.Current.Height())), block.Head.Header.TimeMs
+	var samples protocol.Transactions
+	for range sampleCount {
+		if sample := overdue[random.IntN(len(overdue))]; p.config.Chain.CanInclude(p.Parent, timeMs, sample) {
+			samples = append(samples, sample)
+		}
+	}
+	// The next read of the block log meets the same error, and stops the node.
+	omitted, err := p.config.Chain.FindEligible(block.Head, timeMs, samples)
+	if err != nil {
+		return 0
+	}
+	return len(omitted)
+}

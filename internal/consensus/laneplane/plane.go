@@ -1,0 +1,240 @@
+// Package laneplane is the data plane from protocol version 6. It connects package lanes, which
+// knows no heights or rounds, to the mempool, the schedule of proposers and the committed state.
+package laneplane
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/consensus/lanes"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// Plane is a dissemination.DataPlane, whose comments describe its methods.
+type Plane struct {
+	config    dissemination.Config
+	proposers dissemination.Proposers
+	nonce     uint64
+	// core is nil until the first BeginHeight.
+	core       *lanes.Plane
+	layouts    []*lanes.Layout
+	blockLimit blockLimit
+	sender     sender
+	// current and next are those of Current and Next.
+	current, next *heightState
+	dissemination.Height
+	// suspended holds the validator indexes of the suspended proposers.
+	suspended []int
+}
+
+// heightState is what a Plane knows about the blocks of one height.
+type heightState struct {
+	view *peers.View
+	// cutoffAt is that of this node's own block, or zero.
+	cutoffAt time.Duration
+	// prefixes holds the last announcement of each plausible proposer.
+	prefixes map[*peers.Peer]wire.Prefix
+	executed executedPrefix
+	// rangesByBlock holds the ranges that the proposer of each block has named.
+	rangesByBlock map[protocol.Hash]wire.Ranges
+	// hasNamedRanges means that an outline or a proposal has had any, and hasFailedWithRanges that a round has failed since.
+	hasNamedRanges, hasFailedWithRanges bool
+	closing                             *closingBlock
+	report                              tipsReport
+}
+
+func newHeightState(view *peers.View) *heightState {
+	return &heightState{view: view, prefixes: map[*peers.Peer]wire.Prefix{}, rangesByBlock: map[protocol.Hash]wire.Ranges{}}
+}
+
+// New returns a Plane without transactions. nonce must be random for each process.
+func New(config dissemination.Config, proposers dissemination.Proposers, nonce uint64) *Plane {
+	return &Plane{config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
+}
+
+// signatureVerifier implements lanes.Verifier.
+type signatureVerifier struct{ *sigverify.Verifier }
+
+func (signatureVerifier) VerifyAsValidator(key protocol.PublicKey, digest protocol.Hash, signature protocol.Signature) bool {
+	return key.VerifyAsValidator(digest, signature)
+}
+
+// BeginHeight implements dissemination.DataPlane.
+func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effect.List {
+	if p.core == nil {
+		// A process creates another Plane after it has loaded a snapshot, and so at another height.
+		p.core = lanes.NewPlane(now, lanes.Config{
+			Key: p.config.Key, Genesis: p.config.Genesis, Nonce: uint32(p.nonce + height.Current.Height()),
+			Peers: validatorPeers{p}, Verifier: signatureVerifier{p.config.Verifier}, Logger: p.config.Logger,
+		})
+	}
+	if p.next == nil || p.next.view != height.Current {
+		p.next = newHeightState(height.Current)
+	}
+	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
+	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
+	p.layouts = p.listLayouts()
+	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: time.Duration(height.Parent.System.Parameters.BlockIntervalMs) * time.Millisecond})
+	p.core.SetBlockLimit(p.blockLimit.getUnits())
+	return nil
+}
+
+// listLayouts returns the open terms. They follow from the parent's state alone, so every validator can
+// resolve the ranges of a correct proposer. Those of the next membership are open for peers that commit earlier.
+func (p *Plane) listLayouts() (layouts []*lanes.Layout) {
+	for _, view := range [...]*peers.View{p.Current, p.Next} {
+		membership := view.Membership()
+		for _, term := range lanes.ListTerms(p.Parent.Header.TimeMs, membership.ChangeCount) {
+			hasTerm := func(layout *lanes.Layout) bool { return layout.Term() == term }
+			switch index := slices.IndexFunc(p.layouts, hasTerm); {
+			case slices.ContainsFunc(layouts, hasTerm):
+			case index >= 0:
+				layouts = append(layouts, p.layouts[index])
+			default:
+				layouts = append(layouts, lanes.NewLayout(term, membership.Validators, membership.Regions.Names))
+			}
+		}
+	}
+	return layouts
+}
+
+// EnterRound implements dissemination.DataPlane.
+func (p *Plane) EnterRound(now time.Duration, failure dissemination.RoundFailure) effect.List {
+	if failure.IsAttemptSlow {
+		p.blockLimit.recordFailure(p.core.CountUnits(p.Current.At(int(failure.SlowProposerIndex)).Key()), failure.HasHalfPrevoted)
+	} else if failure.WasOwnProposalLate {
+		p.blockLimit.recordFailure(p.core.CountUnits(p.Current.Self().Key()), true)
+	}
+	p.current.hasFailedWithRanges, p.current.closing = p.current.hasNamedRanges, nil
+	p.core.EnterRound()
+	p.core.RecordLateBlock(now)
+	return nil
+}
+
+// FinishHeight implements dissemination.DataPlane.
+func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlock) (dissemination.Inclusion, effect.List) {
+	units := flowcontrol.CountUnits(block.Transactions...)
+	inclusion := p.measureInclusion(block, units)
+	if block.Head.Header.ProposerIndex != protocol.NoProposer {
+		p.blockLimit.recordCommit(units, block.ExecutionDuration, block.DecisionDuration)
+	}
+	p.core.SetBlockLimit(p.blockLimit.getUnits())
+	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions}
+	if block.Contents != nil {
+		commit.Ranges = block.Contents.Ranges
+	}
+	effects := p.core.FinishHeight(now, commit)
+	p.next.report.isUrgent = len(p.core.ListOverdue(block.InclusionDeadline-minReportLead)) > 0
+	return inclusion, effects
+}
+
+// IsEarly implements dissemination.DataPlane.
+func (p *Plane) IsEarly(message wire.Message) bool {
+	tips, isTips := message.(wire.Tips)
+	return isTips && tips.Height == p.Next.Height()
+}
+
+// HandleMessage implements dissemination.DataPlane.
+func (p *Plane) HandleMessage(now time.Duration, sender *peers.Peer, message wire.Message) effect.List {
+	switch message := message.(type) {
+	case wire.Prefix:
+		return p.handlePrefix(now, sender, message)
+	case wire.Tips:
+		if message.Height != p.Current.Height() {
+			return nil
+		} else if p.current.hasFailedWithRanges {
+			return append(p.core.HandleMessage(now, sender.Key(), message), effect.Wake{At: now})
+		}
+	}
+	return p.core.HandleMessage(now, sender.Key(), message)
+}
+
+// HandleLoss implements dissemination.DataPlane.
+func (p *Plane) HandleLoss(_ time.Duration, recipient *peers.Peer) effect.List {
+	p.core.HandleLoss(recipient.Key())
+	return nil
+}
+
+// IsObsolete selects a committed batch once its recipient has voted for the head, and so has it.
+// The rest of the head's batches is less than the block that a late validator would download.
+func (p *Plane) IsObsolete(recipient protocol.PublicKey, subject wire.Subject) bool {
+	if subject.Kind != wire.KindBatch {
+		return false
+	}
+	index, isValidator := p.Current.Validators().FindIndex(recipient)
+	return p.core.IsObsolete(subject.Position, !isValidator || p.Current.HasVotedAtParent(index))
+}
+
+// AdvanceReceiving leaves the verification to the timers that AdvanceSending serves.
+func (*Plane) AdvanceReceiving(time.Duration, bool) effect.List { return nil }
+
+// PullPayload implements dissemination.DataPlane.
+func (p *Plane) PullPayload(now time.Duration, demand dissemination.Demand) (hasArrived bool, effects effect.List) {
+	ranges, source := demand.Contents.Ranges, lanes.Source{Proposer: p.Current.At(int(demand.ProposerIndex)).Key()}
+	if proposal := demand.Proposal; proposal != nil {
+		if source.IsCopy = proposal.IsCopy; !proposal.IsCopy {
+			p.current.rangesByBlock[proposal.Vote.BlockHash] = ranges
+		}
+	}
+	p.current.hasNamedRanges = p.current.hasNamedRanges || len(ranges) > 0
+	effects = p.core.RequireRanges(now, source, ranges)
+	return p.core.CountReady(ranges, false) == len(ranges), effects
+}
+
+// FindPayload implements dissemination.DataPlane.
+func (p *Plane) FindPayload(contents wire.Contents, requiresVerification bool) (dissemination.Payload, bool) {
+	if p.core.CountReady(contents.Ranges, requiresVerification) < len(contents.Ranges) {
+		return dissemination.Payload{}, false
+	}
+	return p.createPayload(contents, 0), true
+}
+
+// createPayload takes contents whose ranges are ready, and omits the ranges before start.
+func (p *Plane) createPayload(contents wire.Contents, start int) dissemination.Payload {
+	var parts []dissemination.Part
+	for _, batch := range p.core.ListParts(contents.Ranges, start) {
+		parts = append(parts, dissemination.Part{Transactions: batch.Transactions, InvalidIndexes: batch.InvalidIndexes})
+	}
+	return dissemination.NewPayload(contents, parts)
+}
+
+// HandleContents does nothing, because what a block omits stays in its lane.
+func (*Plane) HandleContents(time.Duration, dissemination.ContentsKnown) effect.List { return nil }
+
+// GetStatus implements dissemination.DataPlane.
+func (p *Plane) GetStatus() dissemination.Status {
+	status := dissemination.Status{MaxBlockUnits: p.blockLimit.getUnits(), IsOverloaded: p.sender.isOverloaded}
+	if p.core != nil {
+		core := p.core.GetStatus()
+		status.ArrivedAt, status.HasWaitingTransactions = core.ArrivedAt, core.HasUnsettled || p.config.Pool.Len() > 0
+	}
+	return status
+}
+
+// CanShrink implements dissemination.DataPlane.
+func (p *Plane) CanShrink(proposerIndex uint16) bool {
+	return p.blockLimit.canShrink(p.core.CountUnits(p.Current.At(int(proposerIndex)).Key()))
+}
+
+// validatorPeers implements lanes.Peers for the current height.
+type validatorPeers struct{ plane *Plane }
+
+func (v validatorPeers) IsLive(key protocol.PublicKey) bool {
+	view := v.plane.Current
+	index, isValidator := view.Validators().FindIndex(key)
+	return isValidator && view.IsVotingSteadily(index) && !slices.Contains(v.plane.suspended, index)
+}
+
+func (v validatorPeers) GetRoundTrip(key protocol.PublicKey) time.Duration {
+	view := v.plane.Current
+	if index, isValidator := view.Validators().FindIndex(key); isValidator && index != view.SelfIndex() {
+		return view.At(index).RoundTrip()
+	}
+	return 0
+}

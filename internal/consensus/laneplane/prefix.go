@@ -1,0 +1,117 @@
+package laneplane
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/lanes"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// minPrefixUnits is the least that an announcement adds. Each costs a message to
+	// every validator, and each part of a block hashes the upper trie again.
+	minPrefixUnits = 1500
+	// Announcements end minPrefixLead before the cutoff, and are tried every lanes.FlushInterval until then.
+	minPrefixLead = 20 * time.Millisecond
+	// maxPrefixRanges leaves the rest of wire.MaxRanges for the last announcement and the cutoff.
+	maxPrefixRanges = wire.MaxRanges / 2
+)
+
+// executedPrefix is what PrefixExtended has reported for one parent.
+type executedPrefix struct {
+	parentHash protocol.Hash
+	ranges     wire.Ranges
+}
+
+func (p *Plane) findHeightState(height uint64) *heightState {
+	for _, state := range [...]*heightState{p.current, p.next} {
+		if state.view.Height() == height {
+			return state
+		}
+	}
+	return nil
+}
+
+// handlePrefix keeps an announcement only if it extends the sender's last one, which bounds the work that a proposer can cause.
+func (p *Plane) handlePrefix(now time.Duration, sender *peers.Peer, message wire.Prefix) effect.List {
+	state := p.findHeightState(message.Height)
+	if state == nil {
+		return nil
+	}
+	index, isValidator := state.view.FindIndex(sender)
+	if !isValidator || !p.proposers.IsPlausible(state.view, 0, uint16(index)) || !lanes.HasPrefix(message.Ranges, state.prefixes[sender].Ranges) {
+		return nil
+	}
+	state.prefixes[sender] = message
+	return effect.WakeAt(now)
+}
+
+// findOwnPrefix returns what this node has announced for a child of parentHash, unless a commit has closed one of its lanes.
+func (p *Plane) findOwnPrefix(now time.Duration, state *heightState, parentHash protocol.Hash, effects *effect.List) wire.Ranges {
+	announced := state.prefixes[state.view.Self()]
+	if announced.ParentHash != parentHash {
+		return nil
+	}
+	if effects.Add(p.core.RequireRanges(now, p.getOwnSource(), announced.Ranges)...); p.core.CountReady(announced.Ranges, false) < len(announced.Ranges) {
+		return nil
+	}
+	return announced.Ranges
+}
+
+// AdvancePrefix ignores startAt unless this node proposes. An announcement travels
+// as long as the outline, so a validator that executes it at once has the proposer's lead.
+func (p *Plane) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) (effects effect.List) {
+	state := p.findHeightState(parent.Header.Height + 1)
+	if (state == p.current && p.State.Round() > 0) || (len(state.prefixes) == 0 && state.cutoffAt == 0) {
+		return nil
+	}
+	proposer := p.proposers.ChooseProposer(state.view, 0)
+	if proposer == state.view.Self() {
+		effects = p.announcePrefix(now, startAt, state, parent)
+	}
+	announced := state.prefixes[proposer]
+	if announced.ParentHash != parent.Hash {
+		return effects
+	}
+	effects.Add(p.core.RequireRanges(now, lanes.Source{Proposer: proposer.Key()}, announced.Ranges)...)
+	if state.executed.parentHash != parent.Hash || !lanes.HasPrefix(announced.Ranges, state.executed.ranges) {
+		state.executed = executedPrefix{parentHash: parent.Hash}
+	}
+	if start, end := len(state.executed.ranges), p.core.CountReady(announced.Ranges, true); end > start {
+		state.executed.ranges = announced.Ranges[:end]
+		payload := p.createPayload(wire.Contents{Ranges: state.executed.ranges}, start)
+		effects.Add(dissemination.PrefixExtended{Parent: parent, Payload: payload.ExcludeInvalidSignatures(), IsFirst: start == 0})
+	}
+	return effects
+}
+
+// announcePrefix extends this node's announcement once it has executed the last one.
+func (p *Plane) announcePrefix(now, startAt time.Duration, state *heightState, parent *chain.Head) (effects effect.List) {
+	previous := state.prefixes[state.view.Self()]
+	switch {
+	case now > state.cutoffAt-minPrefixLead || state.closing != nil || len(previous.Ranges) >= maxPrefixRanges:
+		return nil
+	case now < startAt:
+		return effect.WakeAt(startAt)
+	}
+	limits := lanes.SelectionLimits{Prefix: p.findOwnPrefix(now, state, parent.Hash, &effects), MaxUnits: p.blockLimit.getUnits(), Validators: state.view.Validators()}
+	isParentKnown := true
+	if state == p.next {
+		limits.Parent, isParentKnown = p.current.rangesByBlock[parent.Hash]
+	}
+	if !isParentKnown || len(limits.Prefix) < len(previous.Ranges) || len(state.executed.ranges) < len(previous.Ranges) {
+		return effects
+	}
+	ranges, addedUnits := p.core.SelectRanges(limits)
+	if addedUnits < minPrefixUnits {
+		return append(effects, effect.Wake{At: now + lanes.FlushInterval})
+	}
+	announced := wire.Prefix{Height: state.view.Height(), ParentHash: parent.Hash, Ranges: ranges}
+	state.prefixes[state.view.Self()] = announced
+	return append(effects, effect.Send{Message: announced, Recipients: state.view.OtherKeys()})
+}

@@ -1,0 +1,132 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	echoDelayWeight = 16
+	// After maxAssignedAttempts in assigned lanes, a transaction goes to the proposer's lane.
+	maxAssignedAttempts = 2
+	// A correct lane commits a transaction within minCommitCount blocks plus those of commitTimeout.
+	minCommitCount = 3
+	commitTimeout  = time.Second
+)
+
+// entry is a transaction that this node admitted. It is in one queue, in one route, or done.
+type entry struct {
+	sigverify.Hinted
+	units      int
+	admittedAt time.Duration
+	// failureCount is the number of lanes that have failed to commit it.
+	failureCount int
+	// route has carried it since the commit count sentAt and the time forwardedAt.
+	route       *route
+	sentAt      uint64
+	forwardedAt time.Duration
+	// lane holds it in the batch with sequence, unless it is nil.
+	lane     *lane
+	sequence uint32
+	// wasEchoed is set once any batch has held it, and isDone once it has committed or expired.
+	wasEchoed, isDone bool
+}
+
+// The queues of an origin, in order of priority.
+const (
+	queuePriority = iota
+	queueEscalated
+	queueRetried
+	queueNew
+	queueCount
+)
+
+// origin keeps the transactions that this node admitted until they commit or expire.
+type origin struct {
+	store        *store
+	pending      map[protocol.TransactionID]*entry
+	pendingUnits int
+	queues       [queueCount][]*entry
+	routes       []*route
+	backlog      backlog
+	// echoDelay is the moving average of the time from a forward to its echo, over all lanes.
+	echoDelay time.Duration
+	// echoedByRegion outlasts a term, so that a busy origin keeps its credit at a hand-over.
+	echoedByRegion [MaxRegions]meter
+	resentCount    uint64
+}
+
+func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPriority bool) {
+	if o.pending[transaction.ID()] != nil {
+		return
+	}
+	queue := queueNew
+	if hasPriority {
+		queue = queuePriority
+	}
+	added := &entry{Hinted: transaction, units: flowcontrol.CountUnits(transaction.Transaction), admittedAt: now}
+	o.pending[transaction.ID()], o.queues[queue], o.pendingUnits = added, append(o.queues[queue], added), o.pendingUnits+added.units
+	o.backlog.addEntry(added)
+}
+
+// recordEchoes notes which of this node's transactions batch holds. No owner can claim one that it omitted.
+func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) {
+	used := o.findRoute(held.ownership)
+	if used == nil || used.unechoedUnits == 0 {
+		return
+	}
+	units := 0
+	for _, transaction := range batch.Transactions {
+		if echoed := o.pending[transaction.ID()]; echoed != nil && echoed.route == used && echoed.lane == nil {
+			echoed.lane, echoed.sequence, units = held, batch.Sequence, units+echoed.units
+			o.echoDelay += (now - echoed.forwardedAt - o.echoDelay) / echoDelayWeight
+			o.backlog.removeEntry(echoed)
+		}
+	}
+	if units > 0 {
+		used.unechoedUnits, used.progressAt = used.unechoedUnits-units, now
+		o.echoedByRegion[held.ownership.getRegion()].add(now, creditPeriod, units)
+		o.backlog.drained.add(now, drainPeriod, units)
+	}
+}
+
+func (o *origin) removeEntry(done *entry) {
+	o.backlog.removeEntry(done)
+	if done.route != nil && done.lane == nil {
+		done.route.unechoedUnits -= done.units
+	}
+	done.isDone, done.route, done.lane, o.pendingUnits = true, nil, nil, o.pendingUnits-done.units
+	delete(o.pending, done.ID())
+}
+
+// dropIfDone removes a transaction that no block after timeMs can include, and reports whether the entry is done.
+func (o *origin) dropIfDone(checked *entry, timeMs uint64) bool {
+	if !checked.isDone && checked.ID().ExpiryMs() <= timeMs {
+		o.removeEntry(checked)
+	}
+	return checked.isDone
+}
+
+// finishHeight removes what block committed, and queues again what its lanes will not deliver.
+func (o *origin) finishHeight(now time.Duration, block Commit) {
+	for index := 0; index < len(block.Transactions) && len(o.pending) > 0; index++ {
+		if committed := o.pending[block.Transactions[index].ID()]; committed != nil {
+			o.removeEntry(committed)
+		}
+	}
+	for index := range o.queues {
+		o.queues[index] = slices.DeleteFunc(o.queues[index], func(queued *entry) bool { return o.dropIfDone(queued, block.TimeMs) })
+	}
+	maxCommits := minCommitCount + o.store.window.countBlocks(commitTimeout)
+	for _, used := range o.routes {
+		used.entries = slices.DeleteFunc(used.entries, func(sent *entry) bool { return o.dropIfDone(sent, block.TimeMs) })
+		// An exclusion is the proposer's doing, or a client's, and so does not count against the owner.
+		o.requeueEntries(used, func(sent *entry) bool { return sent.lane != nil && sent.sequence <= sent.lane.settled })
+		o.abandonEntries(now, used, func(sent *entry) bool { return o.store.commitCount-sent.sentAt >= maxCommits })
+	}
+	assertInvariant((o.pendingUnits == 0) == (len(o.pending) == 0), "%d transactions are pending with %d units", len(o.pending), o.pendingUnits)
+}

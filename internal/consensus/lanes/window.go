@@ -1,0 +1,87 @@
+package lanes
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// The windows hold what commits within the block interval plus windowSlack, at no less than minRate units a second.
+	windowSlack = 700 * time.Millisecond
+	minRate     = 15_000
+	// ratePeriodMs is the least block time over which the committed rate is measured.
+	ratePeriodMs = 2000
+	// maxMessageUnits bounds a batch or a forward. It holds the largest transaction beside maxBatchUnits.
+	maxMessageUnits = wire.MaxPackedCount
+	// A batch is full at minBatchUnits, or at what keeps all lanes within maxBatchRate batches a second.
+	minBatchUnits = 64
+	maxBatchUnits = maxMessageUnits / 2
+	maxBatchRate  = 400
+)
+
+type committedBlock struct {
+	timeMs uint64
+	units  int
+}
+
+// window bounds what a lane holds beyond its last committed batch. The receive limit depends
+// only on committed blocks, so a failed round frees nothing, and validators agree on it.
+type window struct {
+	blockInterval time.Duration
+	// blockLimit is the size of the largest block that this node would propose.
+	blockLimit int
+	// blocks begins with the last one that is at least ratePeriodMs older than the head.
+	blocks []committedBlock
+	// rate is in units a second, and at least minRate. peakRate is the highest one, which halves in about two seconds.
+	rate, minRate, peakRate float64
+}
+
+func newWindow(minRate float64) window {
+	return window{blockLimit: protocol.MaxBlockTransactions, rate: minRate, minRate: minRate, peakRate: minRate}
+}
+
+func (w *window) recordBlock(timeMs uint64, units int) {
+	elapsedMs := uint64(0)
+	if count := len(w.blocks); count > 0 {
+		assertInvariant(timeMs > w.blocks[count-1].timeMs, "block time %d does not follow %d", timeMs, w.blocks[count-1].timeMs)
+		elapsedMs = timeMs - w.blocks[count-1].timeMs
+	}
+	w.blocks = append(w.blocks, committedBlock{timeMs, units})
+	for len(w.blocks) > 2 && timeMs-w.blocks[1].timeMs >= ratePeriodMs {
+		w.blocks = w.blocks[1:]
+	}
+	unitSum := 0
+	for _, block := range w.blocks[1:] {
+		unitSum += block.units
+	}
+	w.rate = max(w.minRate, 1000*float64(unitSum)/float64(max(ratePeriodMs, timeMs-w.blocks[0].timeMs)))
+	w.peakRate = max(w.rate, w.peakRate*(1-float64(min(elapsedMs, 1000))/4000))
+}
+
+func (w *window) getDuration() time.Duration { return w.blockInterval + windowSlack }
+
+// getLaneRate returns one lane's share of the committed rate.
+func (w *window) getLaneRate(layout *Layout) float64 { return w.rate / float64(len(layout.regions)) }
+
+// getSendLimit returns the unsettled units from which on an owner with boost cuts no batch. All lanes together
+// hold little more than a block can take, so that a batch commits soon and the excess waits at the origins.
+func (w *window) getSendLimit(layout *Layout, boost float64) int {
+	return max(minBatchUnits, int(min(boost*w.rate*w.getDuration().Seconds(), 1.25*float64(w.blockLimit)))/len(layout.regions))
+}
+
+// getReceiveLimit returns the unsettled units that a validator stores for an owner. It exceeds
+// any getSendLimit, because the owner may have committed a block more or fewer.
+func (w *window) getReceiveLimit(layout *Layout) int {
+	return int((maxBoost+1)*w.peakRate*w.getDuration().Seconds())/len(layout.regions) + maxMessageUnits
+}
+
+func (w *window) getBatchUnits() int {
+	return min(max(minBatchUnits, int(w.rate/maxBatchRate)), maxBatchUnits)
+}
+
+// countBlocks returns how many blocks commit within duration if none is late.
+func (w *window) countBlocks(duration time.Duration) uint64 {
+	return uint64(duration / w.blockInterval)
+}
