@@ -9,6 +9,12 @@ type Signer interface {
 	SignDigest(digest Hash) (Signature, error)
 }
 
+// BodySigner is a Signer that must see what it signs. SignBody calls it instead of SignDigest.
+type BodySigner interface {
+	Signer
+	SignBody(body Body) (Signature, error)
+}
+
 // SignDigest implements Signer.
 func (k *PrivateKey) SignDigest(digest Hash) (Signature, error) { return k.Sign(digest), nil }
 
@@ -34,7 +40,12 @@ func SignBody[S Signer](body Body, signers []S) (_ *Transaction, err error) {
 		if index >= len(body.Signers) || signer.PublicKey() != body.Signers[index] {
 			return nil, fmt.Errorf("key %s is not signer %d of the transaction", signer.PublicKey(), index)
 		}
-		if signatures[index], err = signer.SignDigest(digest); err != nil {
+		if bodySigner, needsBody := any(signer).(BodySigner); needsBody {
+			signatures[index], err = bodySigner.SignBody(body)
+		} else {
+			signatures[index], err = signer.SignDigest(digest)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("sign with key %s: %w", signer.PublicKey(), err)
 		}
 	}

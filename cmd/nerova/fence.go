@@ -7,12 +7,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/protocol"
 )
 
 const (
 	acceptRiskFlag = "accept-double-signing-risk"
 	abandonFlag    = "abandon-blocks-after"
+	nodeHeightFlag = "node-height"
 	fenceWarning   = `WARNING: this validator may have signed votes that its disk no longer records.
 After an override it can contradict them, so it counts as faulty. If faulty
 validators hold a third of the power, two blocks can commit at one height.
@@ -33,6 +35,8 @@ func newFenceCommand() *cobra.Command {
 	isRiskAccepted := override.Flags().Bool(acceptRiskFlag, false, "confirm the override; without it nothing changes")
 	lastHeight := override.Flags().Uint64(abandonFlag, 0,
 		"also sign the heights after this `height` again, whose committed blocks no node or backup holds; their payments are lost")
+	nodeHeight := override.Flags().Uint64(nodeHeightFlag, 0, "for a signer's home: the `height` that this command prints for its node's home")
+	override.MarkFlagsMutuallyExclusive(abandonFlag, nodeHeightFlag)
 	override.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isRiskAccepted {
 			return newUsageError("nothing was changed, because --%s is not set.\n\n%s", acceptRiskFlag, fenceWarning)
@@ -40,6 +44,10 @@ func newFenceCommand() *cobra.Command {
 		overrideFence := datadir.OverrideFence
 		if command.Flags().Changed(abandonFlag) {
 			overrideFence = func(home string) (protocol.PublicKey, error) { return datadir.AbandonBlocks(home, *lastHeight) }
+		} else if isSigner := remotesigner.IsSignerHome(*home); isSigner != command.Flags().Changed(nodeHeightFlag) {
+			return newUsageError("--%s is required for a signer's home, and only for that; run this command on the node's home first", nodeHeightFlag)
+		} else if isSigner {
+			overrideFence = func(home string) (protocol.PublicKey, error) { return datadir.OverrideSignerFence(home, *nodeHeight) }
 		}
 		key, err := overrideFence(*home)
 		if err != nil {

@@ -10,7 +10,9 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/operations/governance"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -42,6 +44,8 @@ type governanceSigner struct {
 	command  *cobra.Command
 	ledger   *client.Client
 	keyFiles []string
+	// remoteHome is the home whose remote signer signs instead of keyFiles, or empty.
+	remoteHome string
 	// validatorSelector is empty if the only key is the voting key.
 	validatorSelector string
 	nodeCount         int
@@ -49,7 +53,7 @@ type governanceSigner struct {
 
 func setGovernanceAction(command *cobra.Command, run func(signer *governanceSigner, arguments []string) error) {
 	signer := &governanceSigner{command: command}
-	command.Flags().StringArrayVar(&signer.keyFiles, "key", nil, "key `file` or exec:PROGRAM of the validator, or of each governance key (default: node.key in --home)")
+	command.Flags().StringArrayVar(&signer.keyFiles, "key", nil, "key `file` or exec:PROGRAM of the validator, or of each governance key (default: the voting key of --home)")
 	command.Flags().StringVar(&signer.validatorSelector, "validator", "", "`VALIDATOR` whose governance keys sign; needs protocol version 4")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, arguments []string) error {
@@ -58,6 +62,9 @@ func setGovernanceAction(command *cobra.Command, run func(signer *governanceSign
 		}
 		if len(signer.keyFiles) > 1 && signer.validatorSelector == "" {
 			return newUsageError("there are %d keys, expected 1 unless --validator names their validator", len(signer.keyFiles))
+		}
+		if len(signer.keyFiles) == 0 && remotesigner.HasCredential(network.home) {
+			signer.remoteHome, signer.keyFiles = network.home, []string{remotesigner.GetCredentialPath(network.home)}
 		} else if len(signer.keyFiles) == 0 {
 			signer.keyFiles = []string{config.KeyPath(network.home)}
 		}
@@ -110,9 +117,17 @@ func newGovernanceFailure(code protocol.ResultCode) error {
 	return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
 }
 
+func (s *governanceSigner) loadKeys() ([]protocol.Signer, error) {
+	if s.remoteHome == "" {
+		return loadSigners(s.command.Context(), s.keyFiles)
+	}
+	key, err := datadir.LoadKey(s.remoteHome)
+	return []protocol.Signer{key}, err
+}
+
 // signOperation checks proposal last, because a passphrase prompt or an external signer may take any time.
 func (s *governanceSigner) signOperation(operation protocol.Operation, state governance.State, proposal *protocol.Proposal) (*protocol.Transaction, error) {
-	signers, err := loadSigners(s.command.Context(), s.keyFiles)
+	signers, err := s.loadKeys()
 	if err != nil {
 		return nil, err
 	}

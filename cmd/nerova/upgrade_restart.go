@@ -10,9 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/operations/upgrade"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
 )
@@ -102,11 +101,11 @@ func waitForRestartVerdict(command *cobra.Command, ledger *client.Client, home s
 
 // reserveRestart calls upgrade.ReserveRestart with the voting key in home.
 func reserveRestart(command *cobra.Command, ledger *client.Client, home string, selectors, stoppingOperators []string) (refusal *upgrade.RestartVerdict, _ error) {
-	loadKey := func() (*protocol.PrivateKey, error) {
+	loadKey := func() (protocol.Signer, error) {
 		if home == "" {
 			return nil, errors.New("no --home supplies a voting key")
 		}
-		return keyfile.Load(config.KeyPath(home))
+		return datadir.LoadKey(home)
 	}
 	return upgrade.ReserveRestart(command.Context(), ledger, loadKey, selectors, stoppingOperators)
 }

@@ -66,7 +66,7 @@ func (n *Node) startMaintenance() {
 	n.loop.workers.Go(n.expirePinnedState)
 	n.repeatUntilStopped(signer.MaintenanceInterval, func() {
 		// A read error on a third of the power would otherwise outlast its cause, because no quorum could fence them.
-		if err := n.storage.signer.Maintain(); errors.Is(err, signer.ErrReadableAgain) || n.storage.bodies.IsReadableAgain() {
+		if err := n.storage.maintainSigner(); errors.Is(err, signer.ErrReadableAgain) || n.storage.bodies.IsReadableAgain() {
 			n.loop.stop(errRecordReadable)
 		} else if err != nil {
 			n.logger.Error("cannot maintain the signing record", "error", err)
@@ -163,8 +163,8 @@ func (n *Node) mayHaveMissedTransition() bool {
 
 // mayHaveLostBlocks reports whether the signing record is missing or stale, or shows a block above the log.
 func (n *Node) mayHaveLostBlocks() bool {
-	record := n.storage.signer.Record()
-	return !n.storage.signer.HasRecord() || record.IsStale || record.GetLastBallot().Height > n.chain.Log().Height()+1
+	record := n.storage.signer.GetState()
+	return !record.HasRecord || record.IsStale || record.GetLastBallot().Height > n.chain.Log().Height()+1
 }
 
 // pruneBlocks keeps the blocks from the durable state savepoint on, and what the receivers of a snapshot need.

@@ -88,6 +88,10 @@ func (n *Node) registerStatistics() {
 		func() int64 { return int64(n.network.GetUplinkRate()) })
 	m.registerGauge("nerova_bbr_available", "1 if peer connections use the TCP congestion control BBR, without which packet loss limits them.", nil,
 		func() int64 { return map[bool]int64{true: 1}[n.network.hasBBR] })
+	if client := n.storage.remoteSigner; client != nil {
+		m.registerGauge("nerova_signer_available", "1 if the remote signer answered this node's last request.", nil,
+			func() int64 { return map[bool]int64{true: 1}[client.IsAvailable()] })
+	}
 	for lane := range transport.LaneCount {
 		m.registerLane(n.network.transport, transport.Lane(lane))
 	}

@@ -18,7 +18,6 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/internal/storage/signer"
@@ -74,7 +73,7 @@ type Node struct {
 
 // Open recovers the data directory and listens for peers. The caller must call Run.
 func Open(options Options) (*Node, error) {
-	key, document, err := datadir.LoadIdentity(options.Home)
+	key, document, err := loadIdentity(options)
 	if err != nil {
 		return nil, err
 	}

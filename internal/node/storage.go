@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/bodies"
@@ -28,14 +29,32 @@ var errOpen = errors.New("open")
 // storage is an open data directory.
 type storage struct {
 	chain   *chain.Chain
-	signer  *signer.Signer
+	signer  stateService
 	bodies  *bodies.Store
 	log     *blocklog.Log
 	state   *state.Store
 	closers []io.Closer
+	// Exactly one of these is signer.
+	embeddedSigner *signer.Signer
+	remoteSigner   *remotesigner.Client
 }
 
-func openStorage(options Options, document *genesis.Document, key *protocol.PrivateKey) (*storage, error) {
+// loadIdentity is datadir.LoadIdentity for a node that runs.
+func loadIdentity(options Options) (datadir.Key, *genesis.Document, error) {
+	key, document, err := datadir.LoadIdentity(options.Home)
+	if client, isRemote := key.(*remotesigner.Client); isRemote {
+		client.Logger = options.Logger
+	}
+	return key, document, err
+}
+
+// stateService is a signer.Service whose last known state can be read without blocking.
+type stateService interface {
+	signer.Service
+	GetState() signer.State
+}
+
+func openStorage(options Options, document *genesis.Document, key datadir.Key) (*storage, error) {
 	s := &storage{}
 	if err := s.open(options, document, key); err != nil {
 		return nil, errors.Join(fmt.Errorf("%w %s: %w", errOpen, config.DataDirectory(options.Home), err), s.close())
@@ -43,7 +62,7 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 	return s, nil
 }
 
-func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
+func (s *storage) open(options Options, document *genesis.Document, key datadir.Key) (err error) {
 	checkpoint, startedAt := document.Checkpoint(), time.Now()
 	if err := s.openSigner(vfs.OS, options, checkpoint, key); err != nil {
 		return err
@@ -98,19 +117,44 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	return s.chain.Head().Header.Height - stateHeight, nil
 }
 
-func (s *storage) openSigner(fs vfs.FS, options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
-	s.signer, err = signer.OpenForVoting(fs, config.SignerDirectory(options.Home), options.Config.SigningMarkPath(options.Home), key, genesis.Header.ComputeHash())
+func (s *storage) openSigner(fs vfs.FS, options Options, genesis protocol.Checkpoint, key datadir.Key) (err error) {
+	directory := config.SignerDirectory(options.Home)
+	if client, isRemote := key.(*remotesigner.Client); isRemote {
+		return s.openRemoteSigner(fs, directory, client)
+	}
+	s.embeddedSigner, err = signer.OpenForVoting(fs, directory, options.Config.SigningMarkPath(options.Home), key, genesis.Header.ComputeHash())
 	if err != nil {
 		return err
 	}
-	s.closers = append(s.closers, s.signer)
-	s.signer.LogFindings(options.Logger)
+	s.signer, s.closers = s.embeddedSigner, append(s.closers, s.embeddedSigner)
+	s.embeddedSigner.LogFindings(options.Logger)
 	return nil
+}
+
+// openRemoteSigner takes the lock of directory, as the embedded signer does.
+func (s *storage) openRemoteSigner(fs vfs.FS, directory string, client *remotesigner.Client) error {
+	if err := fs.MkdirAll(directory); err != nil {
+		return err
+	}
+	lock, err := fs.LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	s.signer, s.remoteSigner, s.closers = client, client, append(s.closers, lock, client)
+	_, _ = client.Execute(signer.Request{}) // The node starts without its signer too, and reads the state again before it votes.
+	return nil
+}
+
+func (s *storage) maintainSigner() error {
+	if s.embeddedSigner == nil {
+		return nil
+	}
+	return s.embeddedSigner.Maintain()
 }
 
 // openBodies relies on the signer's lock of their directory.
 func (s *storage) openBodies(options Options) (err error) {
-	if s.bodies, err = bodies.Open(vfs.OS, config.SignerDirectory(options.Home), s.signer.Record().GetLastBallot().Height); err != nil {
+	if s.bodies, err = bodies.Open(vfs.OS, config.SignerDirectory(options.Home), s.signer.GetState().GetLastBallot().Height); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.bodies)

@@ -27,7 +27,7 @@ import (
 // no restart handshake: to consensus it is offline. Its exported methods are safe for concurrent use.
 type Synchronizer struct {
 	options  Options
-	key      *protocol.PrivateKey
+	key      datadir.Key
 	document *genesis.Document
 	genesis  protocol.Checkpoint
 	storage  *storage
@@ -56,7 +56,7 @@ func OpenSynchronizer(options Options, cause error) (*Synchronizer, error) {
 	if _, err := os.Stat(config.ConflictPath(options.Home)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, newConflictAdvice(options.Home))
 	}
-	key, document, err := datadir.LoadIdentity(options.Home)
+	key, document, err := loadIdentity(options)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,10 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
@@ -45,8 +47,14 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 	if err := s.openSignerWhenSpaceIsFree(ctx); err != nil {
 		return err
 	}
+	s.reason.Store(new("waiting for the signer"))
+	service := remotesigner.WaitingService{Context: ctx, Service: s.storage.signer}
+	reply, err := service.Execute(signer.Request{})
+	if err != nil {
+		return err
+	}
 	s.reason.Store(new("repairing the block log"))
-	log, committedHeight := s.storage.log, max(s.storage.signer.Record().GetLastBallot().Height, 1)-1
+	log, committedHeight := s.storage.log, max(reply.State.GetLastBallot().Height, 1)-1
 	repairer := history.NewRepairer(s.genesis, log, s.network.fetcher, s.options.Logger)
 	if err := repairer.Recover(ctx, s.stateHeight, committedHeight, s.options.Config.Sync.AllowSnapshots); err != nil {
 		return fmt.Errorf("repair the block log: %w", err)
@@ -54,7 +62,7 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 	if s.request == nil && (s.stateHeight <= log.Height() || s.stateHeight == math.MaxUint64) {
 		return nil
 	}
-	client := s.openClient()
+	client := s.openClient(service)
 	if s.request == nil {
 		if err := s.extendLog(ctx, client); err != nil || s.request == nil {
 			return err
@@ -63,11 +71,11 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 	return s.loadSnapshot(ctx, client)
 }
 
-func (s *Synchronizer) openClient() *snapshot.Client {
+func (s *Synchronizer) openClient(service signer.Service) *snapshot.Client {
 	home, supported := s.options.Home, s.options.Registry.Supported()
 	settings := snapshot.Config{
 		Genesis: s.genesis, MaxVersion: supported[len(supported)-1].Version, Fetcher: s.network.fetcher,
-		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: s.storage.signer, PublicKey: s.key.PublicKey(),
+		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: service, PublicKey: s.key.PublicKey(),
 		SaveTarget: s.saveSnapshotTarget,
 	}
 	if s.request != nil {

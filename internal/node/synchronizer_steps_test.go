@@ -47,7 +47,7 @@ func runSnapshotRequest(t *testing.T, s *Synchronizer, request datadir.SnapshotR
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	s.request, s.stateHeight = &request, readStateHeight(s.options.Home, &request)
-	return s.loadSnapshot(ctx, s.openClient())
+	return s.loadSnapshot(ctx, s.openClient(s.storage.signer))
 }
 
 func TestMissingStateIsRebuiltWithoutPeers(t *testing.T) {

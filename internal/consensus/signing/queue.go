@@ -122,9 +122,10 @@ func (q *Queue) TakeRequest(now time.Duration, validatorIndex uint16) (signer.Re
 		started.request.ValidatorIndex = validatorIndex
 		for _, entry := range started.entries {
 			started.request.Ballots = append(started.request.Ballots, entry.Ballot)
-			if entry.Ballot.Type == protocol.VotePrecommit {
+			switch entry.Ballot.Type {
+			case protocol.VotePrecommit:
 				started.request.Lock = entry.Lock
-			} else if entry.Ballot.Type == protocol.VotePrevote {
+			case protocol.VotePrevote:
 				started.request.Unlock = entry.Unlock
 			}
 		}

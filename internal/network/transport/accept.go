@@ -100,7 +100,7 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 		if err != nil {
 			return nil, err
 		}
-		config := newTLSConfig(t.certificate, key)
+		config := NewTLSConfig(t.certificate, key)
 		if isOffer(clientHello) {
 			if !t.allowOffer() {
 				return nil, errOfferDeclined

@@ -68,7 +68,7 @@ func TestInvalidTLSClientIsRefused(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			listener := startNode(t)
 			listener.SetPeers([]Peer{{PublicKey: admitted.publicKey}})
-			config := newTLSConfig(admitted.certificate, listener.publicKey)
+			config := NewTLSConfig(admitted.certificate, listener.publicKey)
 			config.ServerName = ServerNameForDialer(admitted.publicKey)
 			modify(config)
 			requireClosed(t, tls.Client(dialTCP(t, listener), config))

@@ -34,9 +34,9 @@ func parseServerName(serverName string) (protocol.PublicKey, error) {
 	return protocol.PublicKey(key), nil
 }
 
-// createCertificate wraps key in a certificate. Peers read only the public key from it, so it
+// CreateCertificate wraps key in a certificate. Peers read only the public key from it, so it
 // never expires, needs no correct clock, and can have an issuer whose key is no secret.
-func createCertificate(key votingkey.Key) (tls.Certificate, error) {
+func CreateCertificate(key votingkey.Key) (tls.Certificate, error) {
 	signer, issuer := votingkey.NewTLSSigner(key), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), issuer)
@@ -46,9 +46,9 @@ func createCertificate(key votingkey.Key) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}, nil
 }
 
-// newTLSConfig returns a client or server configuration that completes a
+// NewTLSConfig returns a client or server configuration that completes a
 // handshake only with the holder of the expected key.
-func newTLSConfig(certificate tls.Certificate, expected protocol.PublicKey) *tls.Config {
+func NewTLSConfig(certificate tls.Certificate, expected protocol.PublicKey) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{certificate},
@@ -64,13 +64,19 @@ func newTLSConfig(certificate tls.Certificate, expected protocol.PublicKey) *tls
 
 var errUnexpectedKey = errors.New("unexpected certificate key")
 
-func verifyPeerKey(state tls.ConnectionState, expected protocol.PublicKey) error {
-	actual, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+// GetPeerKey returns the key whose possession the other end of a connection proves.
+func GetPeerKey(state tls.ConnectionState) (protocol.PublicKey, error) {
+	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
-		return fmt.Errorf("%w: algorithm is not Ed25519", errUnexpectedKey)
+		return protocol.PublicKey{}, fmt.Errorf("%w: algorithm is not Ed25519", errUnexpectedKey)
 	}
-	if protocol.PublicKey(actual) != expected {
-		return fmt.Errorf("%w %s, expected %s", errUnexpectedKey, protocol.PublicKey(actual), expected)
+	return protocol.PublicKey(key), nil
+}
+
+func verifyPeerKey(state tls.ConnectionState, expected protocol.PublicKey) error {
+	actual, err := GetPeerKey(state)
+	if err == nil && actual != expected {
+		return fmt.Errorf("%w %s, expected %s", errUnexpectedKey, actual, expected)
 	}
-	return nil
+	return err
 }

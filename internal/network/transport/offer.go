@@ -47,7 +47,7 @@ func (t *Transport) offerTransitions(p *peerState, address string) {
 func (t *Transport) sendOffer(p *peerState, address string) error {
 	ctx, cancel := context.WithTimeout(p.ctx, offerTimeout)
 	defer cancel()
-	config := newTLSConfig(t.certificate, p.key)
+	config := NewTLSConfig(t.certificate, p.key)
 	config.ServerName, config.NextProtos = ServerNameForDialer(t.publicKey), []string{offerProtocol}
 	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -112,7 +112,7 @@ func New(config Config) (*Transport, error) {
 	if config.Key == nil || config.Listener == nil || config.Handler == nil {
 		return nil, errors.New("transport configuration requires Key, Listener and Handler")
 	}
-	certificate, err := createCertificate(config.Key)
+	certificate, err := CreateCertificate(config.Key)
 	if err != nil {
 		return nil, err
 	}

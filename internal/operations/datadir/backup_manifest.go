@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 )
@@ -107,6 +108,6 @@ func compareFileSizes(expected, actual map[string]int64, manifestPath string) er
 // isBackup reports whether directory lacks the files that only a node's home has. Beside a manifest, or
 // without config.toml, a key is only a copy.
 func isBackup(directory string) bool {
-	hasActiveKey := pathExists(config.KeyPath(directory)) && pathExists(config.FilePath(directory)) && !pathExists(getManifestPath(directory))
+	hasActiveKey := (pathExists(config.KeyPath(directory)) || remotesigner.HasCredential(directory)) && pathExists(config.FilePath(directory)) && !pathExists(getManifestPath(directory))
 	return !hasActiveKey && !pathExists(config.SignerDirectory(directory))
 }

@@ -17,7 +17,7 @@ import (
 func TestRefusedOverrideLeadsToTheForkRunbook(t *testing.T) {
 	const runbookPath = "docs/runbooks/divergence.md"
 	home := createPrunedNode(t).createEmptyHome(t)
-	opened, _, err := openSigner(home)
+	opened, _, err := openNodeRecord(home)
 	require.NoError(t, err)
 	_, err = opened.Execute(signer.Request{Fence: new(uint64(30))})
 	require.NoError(t, errors.Join(err, opened.Close(), os.RemoveAll(config.SignerDirectory(home))))
@@ -47,7 +47,7 @@ func (fs readOnlyPathFS) Open(path string, mode vfs.OpenMode) (vfs.File, error) 
 
 func TestRefusedAbandonmentKeepsTheBodies(t *testing.T) {
 	home := createPrunedNode(t).createEmptyHome(t)
-	opened, _, err := openSigner(home)
+	opened, _, err := openNodeRecord(home)
 	require.NoError(t, err)
 	vote := protocol.Ballot{Version: 1, Height: 30, Type: protocol.VotePrevote, BlockHash: protocol.Hash{1}}
 	_, err = opened.Execute(signer.Request{Fence: new(uint64(0)), Ballots: []protocol.Ballot{vote}})

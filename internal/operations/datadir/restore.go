@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/synchronization/snapshot"
@@ -32,11 +33,11 @@ type RestoreOptions struct {
 // copy and then activates it. It moves the previous state and blocks aside, and keeps
 // the signing record. Every file stays on the volume of its directory.
 func Restore(ctx context.Context, backupDirectory, home string, options RestoreOptions) (result Restoration, err error) {
-	keySigner, key, err := openSigner(home)
+	keySigner, key, closer, err := openService(home)
 	if err != nil {
 		return result, err
 	}
-	defer keySigner.Close()
+	defer closer.Close()
 	if err := finishEarlierRestore(home); err != nil {
 		return result, err
 	}
@@ -70,6 +71,7 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 		}
 	}
 	if err == nil {
+		keySigner = remotesigner.WaitingService{Context: ctx, Service: keySigner}
 		// An intact record can end at the backup's last height, so that certificate is compared with it.
 		err = errors.Join(snapshot.CheckOwnVote(verifier.history, keySigner, key, verifier.head),
 			snapshot.RecordSkippedCertificates(verifier.history, keySigner, key, 1, max(result.Height, 1)-1))

@@ -27,7 +27,7 @@ func TestAbandonedBlocksLeaveTheUnarchivedFiles(t *testing.T) {
 	require.Len(t, files, 1, "block 1 is on the kept chain")
 
 	home := source.createEmptyHome(t)
-	opened, _, err := openSigner(home)
+	opened, _, err := openNodeRecord(home)
 	require.NoError(t, err)
 	_, err = opened.Execute(signer.Request{Fence: new(uint64(4))})
 	require.NoError(t, errors.Join(err, opened.Close(), vfs.OS.RemoveAll(config.SignerDirectory(home)),

@@ -13,6 +13,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -28,13 +29,14 @@ type Descriptor struct {
 }
 
 // SignDescriptor returns the descriptor of key.
-func SignDescriptor(key *protocol.PrivateKey, operator, peerAddress string) (Descriptor, error) {
+func SignDescriptor(key votingkey.Key, operator, peerAddress string) (Descriptor, error) {
 	descriptor := Descriptor{Operator: operator, PublicKey: key.PublicKey(), PeerAddress: peerAddress}
 	if err := descriptor.validateFields(); err != nil {
 		return Descriptor{}, err
 	}
-	descriptor.Signature = key.Sign(descriptor.computeDigest())
-	return descriptor, nil
+	signature, err := votingkey.Sign(key, descriptor.buildStatement())
+	descriptor.Signature = signature
+	return descriptor, err
 }
 
 // LoadDescriptor reads and verifies the descriptor at path.
@@ -101,18 +103,18 @@ func (d Descriptor) verifySignature() error {
 	if err := d.validateFields(); err != nil {
 		return err
 	}
-	if !d.PublicKey.Verify(d.computeDigest(), d.Signature) {
+	if !d.PublicKey.Verify(d.buildStatement().ComputeDigest(), d.Signature) {
 		return errors.New("signature does not match the other fields; only its operator can change a descriptor, with 'nerova descriptor create'")
 	}
 	return nil
 }
 
-func (d Descriptor) computeDigest() protocol.Hash {
+func (d Descriptor) buildStatement() votingkey.Statement {
 	var w codec.Writer
 	d.PublicKey.EncodeTo(&w)
 	w.ShortBytes([]byte(d.Operator))
 	w.ShortBytes([]byte(d.PeerAddress))
-	return protocol.ComputeHash(protocol.DomainDescriptor, w)
+	return votingkey.Statement{Domain: protocol.DomainDescriptor, Value: w}
 }
 
 // maxTOMLFileSize holds a network definition with protocol.MaxAssets assets.

@@ -12,6 +12,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/credentials"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/signer"
@@ -160,7 +161,7 @@ func listFiles(home string) (paths []string, err error) {
 // RenewDescriptor signs and saves the descriptor of home with its current advertised address.
 func RenewDescriptor(home, operator string) (Descriptor, error) {
 	settings, configErr := config.Load(home)
-	key, keyErr := keyfile.Load(config.KeyPath(home))
+	key, keyErr := datadir.LoadKey(home)
 	if err := cmp.Or(configErr, keyErr); err != nil {
 		return Descriptor{}, err
 	}

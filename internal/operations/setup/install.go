@@ -10,6 +10,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
@@ -28,6 +29,9 @@ type Installation struct {
 // whose signing record and data would be misread.
 func (i Installation) Run(ctx context.Context) (*genesis.Document, error) {
 	settings, err := config.Load(i.Home)
+	if remotesigner.IsSignerHome(i.Home) {
+		settings, err = &config.Config{}, nil // A signer needs no balances.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ const ReservationLifetime = 30 * time.Second
 //
 // A reservation is a readiness signal with counter 0 and no version. The rules reject it as stale,
 // or store it where there was no signal, so it changes no readiness.
-func ReserveRestart(ctx context.Context, ledger *client.Client, loadKey func() (*protocol.PrivateKey, error), selectors, stoppingOperators []string) (refusal *RestartVerdict, _ error) {
+func ReserveRestart(ctx context.Context, ledger *client.Client, loadKey func() (protocol.Signer, error), selectors, stoppingOperators []string) (refusal *RestartVerdict, _ error) {
 	latest, err := ledger.GetCheckpoint(ctx)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func ReserveRestart(ctx context.Context, ledger *client.Client, loadKey func() (
 	if index, isValidator := latest.NextValidators.FindIndex(key.PublicKey()); !isValidator || !slices.Contains(stoppingOperators, latest.NextValidators.At(index).Operator) {
 		return nil, fmt.Errorf("key %s is not a voting key of %s", key.PublicKey(), strings.Join(stoppingOperators, " or "))
 	}
-	reservation, err := ledger.Sign(protocol.Signal{}, key)
+	reservation, err := ledger.SignForValidator(key.PublicKey(), protocol.Signal{}, key)
 	if err != nil {
 		return nil, err
 	}

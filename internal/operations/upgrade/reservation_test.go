@@ -80,7 +80,7 @@ func (n *reservationNode) countApprovedRestarts(t *testing.T, operatorIndexes ..
 	for _, index := range operatorIndexes {
 		group.Go(func() {
 			operators := []string{fmt.Sprint("operator-", index)}
-			loadKey := func() (*protocol.PrivateKey, error) { return n.committee.Keys[index], nil }
+			loadKey := func() (protocol.Signer, error) { return n.committee.Keys[index], nil }
 			if refusal, err := ReserveRestart(t.Context(), n.ledger, loadKey, operators, operators); assert.NoError(t, err) && refusal != nil {
 				assert.Contains(t, refusal.Reason, "reserved a restart")
 				refusedCount.Add(1)

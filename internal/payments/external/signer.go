@@ -56,19 +56,25 @@ func StartSigner(ctx context.Context, program string) (*Signer, error) {
 func (s *Signer) PublicKey() protocol.PublicKey { return s.publicKey }
 
 // SignDigest implements protocol.Signer. It verifies the signature.
-func (s *Signer) SignDigest(digest protocol.Hash) (signature protocol.Signature, err error) {
+func (s *Signer) SignDigest(digest protocol.Hash) (protocol.Signature, error) {
+	signature, err := s.SignMessage(digest[:])
+	if err == nil && !s.publicKey.Verify(digest, signature) {
+		err = fmt.Errorf("signer %s returned a signature that is invalid for its public key and digest %s", s.program, digest)
+	}
+	return signature, err
+}
+
+// SignMessage returns the unverified signature of a message of any length, such as that of a TLS handshake.
+func (s *Signer) SignMessage(message []byte) (signature protocol.Signature, err error) {
 	answered := make(chan struct{})
 	s.mutex.Lock()
-	fmt.Fprintln(s.requests, digest) // readResponse reports that the process has exited.
+	fmt.Fprintf(s.requests, "%x\n", message) // readResponse reports that the process has exited.
 	previousAnswered := s.lastAnswered
 	s.lastAnswered = answered
 	s.mutex.Unlock()
 	<-previousAnswered
 	err = s.readResponse("signature", &signature)
 	close(answered)
-	if err == nil && !s.publicKey.Verify(digest, signature) {
-		err = fmt.Errorf("signer %s returned a signature that is invalid for its public key and digest %s", s.program, digest)
-	}
 	return signature, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -32,6 +33,15 @@ func Create(path string, key *protocol.PrivateKey) error {
 		return err
 	}
 	return createFile(path, contents)
+}
+
+// Replace is Create for a path that may exist. A crash leaves either the previous file or the complete key.
+func Replace(path string, key *protocol.PrivateKey) error {
+	contents, err := encodeKey(key)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, path, contents)
 }
 
 func encodeKey(key *protocol.PrivateKey) ([]byte, error) {

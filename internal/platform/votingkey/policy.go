@@ -33,16 +33,19 @@ var governanceKinds = []protocol.Kind{protocol.KindPropose, protocol.KindApprove
 
 // Class is what a signer must know to authorize a Statement.
 type Class struct {
-	// Genesis identifies the network in which the signature is valid.
+	// Genesis identifies the network in which the signature is valid. It is zero for a descriptor, which may precede its network.
 	Genesis      protocol.Hash
 	IsGovernance bool
 }
 
 // Classify returns an error for a statement that the voting key never signs, such as a ballot or a payment.
 func (s Statement) Classify() (Class, error) {
-	if slices.Contains(networkDomains, s.Domain) && len(s.Value) >= protocol.HashSize {
+	switch {
+	case slices.Contains(networkDomains, s.Domain) && len(s.Value) >= protocol.HashSize:
 		return Class{Genesis: protocol.Hash(s.Value)}, nil
-	} else if s.Domain != protocol.DomainTransaction {
+	case s.Domain == protocol.DomainDescriptor:
+		return Class{}, nil
+	case s.Domain != protocol.DomainTransaction:
 		return Class{}, fmt.Errorf("the voting key signs no value of %d bytes in hash domain %d", len(s.Value), s.Domain)
 	}
 	body, err := codec.Decode(s.Value, protocol.ReadBody)
@@ -50,7 +53,7 @@ func (s Statement) Classify() (Class, error) {
 		return Class{}, fmt.Errorf("transaction body: %w", err)
 	}
 	class := Class{Genesis: body.Genesis, IsGovernance: slices.Contains(governanceKinds, body.Format.Kind)}
-	if len(body.Signers) != 1 || !(class.IsGovernance || slices.Contains(maintenanceKinds, body.Format.Kind)) {
+	if len(body.Signers) != 1 || (!class.IsGovernance && !slices.Contains(maintenanceKinds, body.Format.Kind)) {
 		return Class{}, fmt.Errorf("the voting key signs no transaction of kind %d with %d signers", body.Format.Kind, len(body.Signers))
 	}
 	return class, nil

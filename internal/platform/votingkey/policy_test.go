@@ -2,6 +2,7 @@ package votingkey
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ var (
 
 func TestNoStatementYieldsTheSignatureOfABallot(t *testing.T) {
 	ballot := protocol.Ballot{Version: 1, Height: 5, Type: protocol.VotePrevote, BlockHash: protocol.Hash{3}}
-	digest, value := ballot.ComputeDigest(testGenesis), append(testGenesis[:], codec.Encode(ballot)...)
+	digest, value := ballot.ComputeDigest(testGenesis), slices.Concat(testGenesis[:], codec.Encode(ballot))
 	require.Equal(t, digest, Statement{protocol.DomainVote, value}.ComputeDigest())
 	for domain := range math.MaxUint8 + 1 {
 		signature, _ := Sign(testKey, Statement{protocol.Domain(domain), value})

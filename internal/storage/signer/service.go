@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,15 +125,15 @@ func (s *Signer) Execute(request Request) (Reply, error) {
 		}
 		if !slices.Contains(record.Ballots, ballot) {
 			updated, err := record.withBallot(ballot, lock)
-			if err != nil {
-				return Reply{}, err
-			}
-			if err := record.checkLock(ballot, request.Unlock); err != nil {
+			if err = cmp.Or(err, record.checkLock(ballot, request.Unlock)); err != nil {
 				return Reply{}, err
 			}
 			record, isChanged = updated, true
 		}
-		signatures[index] = s.key.Sign(ballot.ComputeDigest(s.genesis))
+		var err error
+		if signatures[index], err = s.key.SignDigest(ballot.ComputeDigest(s.genesis)); err != nil {
+			return Reply{}, fmt.Errorf("sign the %s: %w", describeBallot(ballot), err)
+		}
 		if lock != nil && lock.Ballot == ballot {
 			lock = completeLock(*lock, request.ValidatorIndex, signatures[index])
 		}

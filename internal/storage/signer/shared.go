@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// MaxNoteSize bounds Request.Note.
+// MaxNoteSize bounds Request.Note at a server.
 const MaxNoteSize = 1024
 
 // The reasons for which only a Shared signer refuses a request.
@@ -95,6 +95,18 @@ func (s *Shared) Execute(request Request) (reply Reply, err error) {
 	return reply, err
 }
 
+// ImportRecord is Signer.ImportRecord. Every node must then read the state again.
+func (s *Shared) ImportRecord(exported []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.signer.record.Load()
+	err := s.signer.ImportRecord(exported, false)
+	if s.signer.record.Load() != previous {
+		s.sharing.Nonce++
+	}
+	return err
+}
+
 // GetState returns the state, and counts as no request.
 func (s *Shared) GetState() State {
 	s.mutex.Lock()
@@ -110,9 +122,6 @@ func (s *Shared) getState() State {
 }
 
 func (s *Shared) admitRequest(request Request) error {
-	if len(request.Note) > MaxNoteSize {
-		return fmt.Errorf("the note has %d bytes, the limit is %d", len(request.Note), MaxNoteSize)
-	}
 	s.recordRequest(request)
 	isSigning := len(request.Ballots) > 0 || request.Fence != nil
 	switch {

@@ -40,7 +40,7 @@ var ErrCorrupt = errors.New("signing record is corrupt")
 // Signer is the Service over local files. It signs ballots in strictly increasing order. It is safe for concurrent use, and its
 // read-only methods never wait for the disk.
 type Signer struct {
-	key           *protocol.PrivateKey
+	key           protocol.Signer
 	genesis       protocol.Hash
 	directoryLock io.Closer
 	defect        error
@@ -75,6 +75,18 @@ func CreateRecord(fs vfs.FS, directory string, key protocol.PublicKey) error {
 	return errors.Join(file.write(codec.Encode(storedRecord{publicKey: key})), file.close())
 }
 
+// DeleteRecord removes the record and the marks of a key that has signed no ballot. The caller has locked directory.
+func DeleteRecord(fs vfs.FS, directory, markPath string) error {
+	if err := fs.Remove(markPath); err == nil {
+		if err := fs.SyncDirectory(filepath.Dir(markPath)); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return vfs.RemoveContents(fs, directory)
+}
+
 // ReadRecord returns the record in directory, which a running node may be writing.
 func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 	file := slotFile{fs: fs, path: filepath.Join(directory, recordFileName)}
@@ -90,19 +102,19 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // error: HasRecord is false, and nothing is signed until a fence or an override. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 // It also counts as stale while that file is unreadable. The marks of key below runtimeRoots apply too. Open is for commands.
-func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+func Open(fs vfs.FS, directory, markPath string, key protocol.Signer, genesis protocol.Hash) (*Signer, error) {
 	return openWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
 }
 
 // OpenForVoting is Open for the process that signs. It keeps a second mark in the RuntimeDirectory of its systemd unit.
-func OpenForVoting(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+func OpenForVoting(fs vfs.FS, directory, markPath string, key protocol.Signer, genesis protocol.Hash) (*Signer, error) {
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // systemd sets it to the unit's list.
 	return openWithRuntimeDirectory(fs, directory, markPath, runtimeDirectory, key, genesis)
 }
 
 // openWithRuntimeDirectory keeps a second mark in runtimeDirectory, unless that is empty. The directory should
 // be in memory and outlast the process, so that no disk image includes it. A later Open reads that mark too.
-func openWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+func openWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key protocol.Signer, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ type Config struct {
 	StateDirectory string
 	Log            *blocklog.Log
 	// Signer holds the signing record of PublicKey.
-	Signer    *signer.Signer
+	Signer    signer.Service
 	PublicKey protocol.PublicKey
 
 	// HasLocalState means that the node can continue without a snapshot.

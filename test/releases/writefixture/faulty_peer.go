@@ -45,9 +45,11 @@ type faultyPeer struct {
 
 func runWithFaultyPeer(ctx context.Context, directory, binaryPath, name string, cause func(*faultyPeer, context.Context) error) (err error) {
 	p := &faultyPeer{directory: directory, targetHome: filepath.Join(directory, name), received: make(chan wire.Kind, 1024)}
-	if p.key, p.genesis, err = datadir.LoadIdentity(filepath.Join(directory, "alpha")); err != nil {
+	key, document, err := datadir.LoadIdentity(filepath.Join(directory, "alpha"))
+	if err != nil {
 		return err
 	}
+	p.key, p.genesis = key.(*protocol.PrivateKey), document
 	descriptor, err := setup.LoadDescriptor(filepath.Join(p.targetHome, setup.DescriptorFileName))
 	if err != nil {
 		return err
