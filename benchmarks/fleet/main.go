@@ -20,6 +20,7 @@ func main() {
 	flag.IntVar(&plan.Validators, "validators", plan.Validators, "number of validators")
 	flag.IntVar(&plan.Operators, "operators", 60, "number of operators")
 	flag.IntVar(&plan.InitialRelease, "release", plan.InitialRelease, "release of every validator")
+	flag.Uint64Var(&plan.BlockIntervalMs, "block-interval-ms", plan.BlockIntervalMs, "block interval in milliseconds")
 	mixedRelease := flag.Int("mix", 0, "run a third of the operators on this release, a third on the one after -release, and the rest on -release")
 	seed := flag.Uint64("seed", 1, "the --seed of the run, which determines the proposers")
 	startHeight := flag.Int("start-height", 0, "expected height at the start of the trace")

@@ -75,12 +75,12 @@ var scenarios = map[string]func(*builder){
 	},
 }
 
-// builder adds events to a scenario with 1 s blocks. Times are in seconds of the trace.
+// builder adds events to a scenario. Times are in seconds of the trace.
 type builder struct {
 	*scenario.Scenario
 	validators *protocol.ValidatorSet
 	random     *rand.Rand
-	// startHeight is the expected height at the start of the trace.
+	// startHeight is the expected height at the start of the trace, with 1 s blocks.
 	startHeight int
 }
 
@@ -89,8 +89,17 @@ func (b *builder) countTolerated() int { return (b.Validators - 1) / 3 }
 
 // selectProposers returns countTolerated validators: the first-ranked ones of the
 // heights around second. A range of heights tolerates an error in startHeight.
+//
+// With preferred regions they are the first region and a part of the second, which
+// include the proposers of round 0, a lane owner and most standbys at any block rate.
 func (b *builder) selectProposers(second int) (indexes []int) {
 	schedule := release.ListDefinitions()[b.InitialRelease-1].Config.Election
+	if schedule.HasStandby {
+		for index := range b.countTolerated() {
+			indexes = append(indexes, index)
+		}
+		return indexes
+	}
 	for height := max(1, b.startHeight+second-b.countTolerated()/2); len(indexes) < b.countTolerated(); height++ {
 		index, _ := schedule.NewRanking(b.validators, uint64(height), 0).FindFirst(func(int) bool { return true })
 		if !slices.Contains(indexes, index) {
