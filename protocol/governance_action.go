@@ -27,6 +27,7 @@ const (
 	ActionSetPaymentRetention ActionKind = 10
 	ActionSetRegion           ActionKind = 11
 	ActionSetPreferredRegions ActionKind = 12
+	ActionSetActivationTime   ActionKind = 13
 )
 
 // getFirstVersion returns the protocol version that introduced the kind.
@@ -75,6 +76,8 @@ func readAction(r *codec.Reader) Action {
 		return SetRegion{PublicKey: ReadPublicKey(r), Region: string(r.ShortBytes())}
 	case ActionSetPreferredRegions:
 		return SetPreferredRegions{Regions: readNames(r, MaxPreferredRegions)}
+	case ActionSetActivationTime:
+		return ReadSetActivationTime(r)
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil

@@ -15,7 +15,7 @@ type Parameters struct {
 	NetworkName     string `json:"network_name" toml:"network_name"`
 	BlockIntervalMs uint64 `json:"block_interval_ms" toml:"block_interval_ms"`
 	// ActivationDelay is the number of blocks from the block that schedules a
-	// version to the first block that may confirm it.
+	// version to the first block that may confirm it. From protocol version 6 it is in seconds of block time.
 	ActivationDelay uint64 `json:"activation_delay" toml:"activation_delay"`
 	// ReadinessNumerator over ReadinessDenominator is the least fraction of
 	// total power that schedules a version.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/protocol"
@@ -62,10 +64,15 @@ func newProposalListCommand() *cobra.Command {
 }
 
 func newProposalShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show PROPOSAL_ID", Short: "Print what a proposal would change, and who has approved it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show PROPOSAL_ID", Short: "Print what a proposal would change and who has approved it, or how it ended", Args: cobra.ExactArgs(1)}
 	setClientAction(command, func(ledger *client.Client, arguments []string) error {
 		proposal, state, err := fetchOpenProposal(command.Context(), ledger, arguments[0])
-		if err != nil {
+		if closed, isClosed := errors.AsType[closedProposalError](err); isClosed {
+			return printResult(command, closed.Outcome, func(w io.Writer) {
+				fmt.Fprintf(w, "Proposal:\t%s\nProposer:\t%s\n", closed.ID, closed.Proposer)
+				fmt.Fprintf(w, "Outcome:\t%s at height %d: %s\n", closed.Outcome.Outcome, closed.Height, closed.Explanation)
+			})
+		} else if err != nil {
 			return err
 		}
 		report := proposalReport{state.TallyApprovals(proposal.Proposal), state.ReviewActions(proposal.Actions)}
@@ -110,6 +117,13 @@ func newGovernanceStateCommand() *cobra.Command {
 	return command
 }
 
+// closedProposalError is the proven end of a proposal that a command needs to be open.
+type closedProposalError struct{ *governance.Outcome }
+
+func (e closedProposalError) Error() string {
+	return fmt.Sprintf("no open proposal has ID %s: it closed at height %d, because %s", e.ID, e.Height, e.Explanation)
+}
+
 // fetchOpenProposal accepts no prefix of an ID, which a second proposal could be made to share.
 func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) (proposal governance.ProposalSnapshot, _ governance.State, _ error) {
 	var id protocol.Hash
@@ -117,19 +131,29 @@ func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) 
 		return proposal, governance.State{}, newUsageError("PROPOSAL_ID: %w", err)
 	}
 	// A node that is still current may be a few blocks behind the proposer's.
-	var err error
+	state, err := governance.FetchState(ctx, ledger)
+	if err != nil {
+		return proposal, state, err
+	}
+	var outcome *governance.Outcome
 	deadline := time.Now().Add(proposalLookupTimeout)
 	pollUntil(ctx, func() bool {
 		proposal, err = governance.FetchProposal(ctx, ledger, id)
-		return proposal.Proposal != nil || err != nil || time.Now().After(deadline)
+		if err == nil && proposal.Proposal == nil && state.Version >= rules.FirstBlockTimeVersion {
+			outcome, err = state.FetchOutcome(ctx, ledger, id)
+		}
+		return proposal.Proposal != nil || outcome != nil || err != nil || time.Now().After(deadline)
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return proposal, governance.State{}, err
-	} else if proposal.Proposal == nil {
+	case outcome != nil:
+		return proposal, state, closedProposalError{outcome}
+	case proposal.Proposal == nil:
 		return proposal, governance.State{}, fmt.Errorf("no open proposal has ID %s: if the ID is right, %s",
 			id, governance.ExplainResultCode(protocol.ResultUnknownProposal))
 	}
-	state, err := governance.FetchState(ctx, ledger)
+	state, err = governance.FetchState(ctx, ledger)
 	return proposal, state, err
 }
 

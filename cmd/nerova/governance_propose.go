@@ -31,6 +31,7 @@ var actionFlags = []actionFlag{
 	{"add-asset", "define an asset: `CODE:SCALE:ISSUER`", parseAddAsset},
 	{"set-issuer", "replace the issuer of an asset: `CODE=ADDRESS`; needs protocol version 4", parseSetIssuer},
 	{"burn-frozen", "let the issuer burn an amount of a frozen balance: `CODE:ADDRESS=AMOUNT`; needs protocol version 5", parseAuthorizeBurn},
+	{"activate-not-before", "keep the next protocol version inactive until this `TIME`, or none; needs protocol version 6", governance.State.NewActivationTimeAction},
 }
 
 // regionFlags follow the other actions, and see the validators that those leave.

@@ -52,6 +52,7 @@ export interface Asset {
 export interface NetworkParameters {
   networkName: string;
   blockIntervalMs: bigint;
+  /** In seconds, or before protocol version 6 in blocks. */
   activationDelay: bigint;
   readinessNumerator: bigint;
   readinessDenominator: bigint;
@@ -67,6 +68,9 @@ export type Action =
   | { type: "setIssuer"; assetId: number; issuer: string }
   | ({ type: "authorizeBurn" } & FrozenAmount)
   | { type: "setPaymentRetention"; retentionMs: bigint }
+  | { type: "setRegion"; publicKey: Uint8Array; region: string }
+  | { type: "setPreferredRegions"; regions: string[] }
+  | { type: "setActivationTime"; version: number; notBeforeMs: bigint }
   | ({ type: "setParameters" } & NetworkParameters);
 
 export interface Delegation {
@@ -153,13 +157,16 @@ export function isPayment(operation: Operation): operation is Payment {
   return ["transfer", "mint", "burn", "settlement"].includes(operation.type);
 }
 
+function isVersion6Action({ type }: Action): boolean {
+  return ["setPaymentRetention", "setRegion", "setPreferredRegions", "setActivationTime"].includes(type);
+}
+
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
   if (operation.type === "migrate") return RECORDS_VERSION;
   if ((isPayment(operation) || operation.type === "cancel") && needsRecordFormat(operation))
     return RECORDS_VERSION;
-  if (operation.type === "propose" && operation.actions.some(({ type }) => type === "setPaymentRetention"))
-    return RECORDS_VERSION;
+  if (operation.type === "propose" && operation.actions.some(isVersion6Action)) return RECORDS_VERSION;
   if (operation.type === "burnFrozen") return 5;
   if (operation.type === "propose" && operation.actions.some(isBurnAction)) return 5;
   if (OPERATION_KINDS[operation.type] >= OPERATION_KINDS.cancel) return 4;
@@ -328,6 +335,21 @@ function encodeActionFields(action: Action): Uint8Array[] {
       return [Uint8Array.of(9), encodeFrozenAmount(action)];
     case "setPaymentRetention":
       return [Uint8Array.of(10), encodeUnsigned("retentionMs", action.retentionMs, 64)];
+    case "setRegion":
+      return [
+        Uint8Array.of(11),
+        encodeBytes32("publicKey", action.publicKey),
+        encodeShort("region", action.region),
+      ];
+    case "setPreferredRegions":
+      requireInRange("region count", action.regions.length, 0, 8);
+      return [Uint8Array.of(12), encodeList(action.regions, (region) => encodeShort("region", region))];
+    case "setActivationTime":
+      return [
+        Uint8Array.of(13),
+        encodeUnsigned("version", action.version, 16),
+        encodeUnsigned("notBeforeMs", action.notBeforeMs, 64),
+      ];
     case "setParameters":
       return [
         Uint8Array.of(6),

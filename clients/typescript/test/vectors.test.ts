@@ -24,7 +24,7 @@ import {
   type Operation,
 } from "../src/index.js";
 import { computeHash, encodeTypedKey, formatAddress, isValidSignature } from "../src/keys.js";
-import { encodePayload, isPayment } from "../src/operations.js";
+import { encodePayload, getFormatVersion, isPayment, type Action } from "../src/operations.js";
 import { attachPaymentId, deriveRelease4Key, encodeRelease4Contents } from "../src/payment-id.js";
 import { identifyPayment } from "../src/payment-status.js";
 import { computeContentsDigest, computeRecordKey } from "../src/records.js";
@@ -144,6 +144,27 @@ test("each account operation of the chain of version 6 decodes to what encodes i
     [...formats].filter((format) => format.startsWith("0006")).sort(),
     kinds.map((kind) => `0006${kind}`),
   );
+});
+
+test("the governance actions of version 6 have the bytes of its chain", () => {
+  const { blocks } = readJson("internal/ledger/rules/v6/vectors.json");
+  const findProposal = (blockName: string, index: number): string =>
+    blocks.find(({ name = "" }) => name.startsWith(blockName)).transactions[index];
+  const regionProposal = findProposal("invalid regions", 2);
+  const [publicKey] = decodeTransaction(hexToBytes(regionProposal)).publicKeys;
+  const timeProposal = findProposal("the time is deleted", 0);
+  const assertActions = (encoded: string, ...actions: Action[]) => {
+    const operation: Operation = { type: "propose", actions };
+    assert.equal(getFormatVersion(operation), 6);
+    // The list's count is left out, because the proposal may have further actions.
+    assert.ok(encoded.includes(bytesToHex(encodePayload(operation).subarray(4))));
+  };
+  assertActions(
+    regionProposal,
+    { type: "setRegion", publicKey: publicKey!, region: "east" },
+    { type: "setPreferredRegions", regions: ["west"] },
+  );
+  assertActions(timeProposal, { type: "setActivationTime", version: 7, notBeforeMs: 0n });
 });
 
 test("signatures", () => {

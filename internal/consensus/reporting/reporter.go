@@ -104,8 +104,9 @@ func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 	for _, suspension := range parent.System.Proposers.ListActive(current.Validators(), current.Height()) {
 		index, _ := current.Validators().FindIndex(suspension.Proposer)
 		if r.suspended = append(r.suspended, current.At(index)); !slices.Contains(previous, current.At(index)) {
+			endHeight, _ := suspension.EstimateEnd(parent.System.GetMoment(parent.Header))
 			r.logger.Warn("a proposer is suspended", "proposer", suspension.Proposer, "operator", current.Validators().At(index).Operator,
-				"is_this_node", index == current.SelfIndex(), "end_height", suspension.EndHeight)
+				"is_this_node", index == current.SelfIndex(), "end_height", endHeight)
 		}
 	}
 	for _, proposer := range previous {

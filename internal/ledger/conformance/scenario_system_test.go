@@ -141,11 +141,7 @@ func runSingleValidatorQuorum(s *scenario) {
 	require.Equal(s.t, before, s.System.NextValidators.Hash())
 }
 
-// runActivation comes last, because its confirming block ends the version.
-func runActivation(s *scenario) {
-	target := protocol.VersionDigest{Version: s.System.Version + 1, Digest: protocol.Hash{1}}
-	following := protocol.VersionDigest{Version: s.System.Version + 2, Digest: protocol.Hash{2}}
-	confirmUpgrade := func(input *rules.Input) { input.NextVersion = target.Version }
+func signalExactlyFiveSixths(s *scenario, target, following protocol.VersionDigest) {
 	for _, validatorIndex := range []int{0, 1, 5} {
 		s.addSignal(protocol.ResultSucceeded, validatorIndex, 1, target, following)
 	}
@@ -155,6 +151,14 @@ func runActivation(s *scenario) {
 
 	s.addSignal(protocol.ResultSucceeded, 4, 1, target)
 	s.commitBlock("exactly five sixths schedules")
+}
+
+// runActivation comes last, because its confirming block ends the version.
+func runActivation(s *scenario) {
+	target := protocol.VersionDigest{Version: s.System.Version + 1, Digest: protocol.Hash{1}}
+	following := protocol.VersionDigest{Version: s.System.Version + 2, Digest: protocol.Hash{2}}
+	confirmUpgrade := func(input *rules.Input) { input.NextVersion = target.Version }
+	signalExactlyFiveSixths(s, target, following)
 	require.Equal(s.t, rules.Schedule{Target: target, Height: s.Header.Height + ActivationDelay}, s.System.Schedule)
 	s.requireInvalidBlock("early confirmation", confirmUpgrade)
 

@@ -27,7 +27,10 @@ type scenarioPart struct {
 // The order of scenarioParts is part of the frozen vectors. To change a result,
 // it repeats the name of the part that it replaces.
 var scenarioParts = []scenarioPart{
+	{6, "conversion to block time", runConversion},
 	// These parts need the validators and the balances of the genesis.
+	{6, "regions", runRegions},
+	{6, "closed proposals", runClosedProposals},
 	{6, "migration", runMigration},
 	{6, "payment records", runPaymentRecords},
 	{6, "recorded settlements", runRecordedSettlements},
@@ -72,6 +75,8 @@ var scenarioParts = []scenarioPart{
 	{4, "rescheduling", runRescheduling},
 	{4, "asset table", runAssetTable},
 	{4, "proposer reports", runProposerReports},
+	{6, "rescheduling", runTimedRescheduling},
+	{6, "proposer reports", runTimedProposerReports},
 }
 
 func selectScenarioParts(version protocol.Version) (selected []scenarioPart) {
@@ -86,6 +91,9 @@ func selectScenarioParts(version protocol.Version) (selected []scenarioPart) {
 		}
 	}
 	// No block of version can follow the confirmation of its successor.
+	if version >= rules.FirstBlockTimeVersion {
+		return append(selected, scenarioPart{6, "activation", runTimedActivation})
+	}
 	return append(selected, scenarioPart{1, "activation", runActivation})
 }
 
@@ -116,6 +124,9 @@ func recordScenario(t *testing.T, registry *rules.Registry, version protocol.Ver
 	chain, err := NewChain(registry, version, []uint64{5, 3, 1, 1, 2}, 40)
 	require.NoError(t, err)
 	chain.removePaymentPolicy(t)
+	if version == rules.FirstBlockTimeVersion {
+		chain.prependVersion5(t)
+	}
 	for _, part := range selectScenarioParts(version) {
 		part.run(&scenario{Chain: chain, t: t})
 	}

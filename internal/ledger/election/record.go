@@ -19,18 +19,36 @@ type Suspension struct {
 	// Level is the number of times that the duration has grown.
 	Level                  uint8
 	StartHeight, EndHeight uint64
+	// EndMs is 0 before protocol version 6. From then on, EndHeight is OpenEnd until a block has reached it.
+	EndMs uint64
 }
 
 // Report is a committed report that has not led to a suspension.
 type Report struct {
 	protocol.ProposerReport
 	Reporter protocol.PublicKey
+	// ExpiryMs is 0 before protocol version 6. From then on, the report counts while the parent's time does not exceed it.
+	ExpiryMs uint64
 }
 
 // EncodeTo implements codec.Encoder.
 func (r *Record) EncodeTo(w *codec.Writer) {
 	codec.WriteList(w, r.Suspensions)
 	codec.WriteList(w, r.Reports)
+	if !r.hasTimes() {
+		return
+	}
+	for _, suspension := range r.Suspensions {
+		w.Uint64(suspension.EndMs)
+	}
+	for _, report := range r.Reports {
+		w.Uint64(report.ExpiryMs)
+	}
+}
+
+// hasTimes relies on all elements having a time, or none.
+func (r *Record) hasTimes() bool {
+	return len(r.Suspensions) > 0 && r.Suspensions[0].EndMs != 0 || len(r.Reports) > 0 && r.Reports[0].ExpiryMs != 0
 }
 
 // ReadRecord decodes a Record. An absent state entry gives nil, which is an empty Record.
@@ -39,10 +57,20 @@ func ReadRecord(r *codec.Reader) *Record {
 		return nil
 	}
 	const maxCount = trie.MaxValueSize / protocol.HashSize
-	return &Record{
+	record := &Record{
 		Suspensions: codec.ReadList(r, maxCount, protocol.HashSize, readSuspension),
 		Reports:     codec.ReadList(r, maxCount, protocol.HashSize, readReport),
 	}
+	if r.Len() == 0 {
+		return record
+	}
+	for index := range record.Suspensions {
+		record.Suspensions[index].EndMs = r.Uint64()
+	}
+	for index := range record.Reports {
+		record.Reports[index].ExpiryMs = r.Uint64()
+	}
+	return record
 }
 
 // EncodeTo implements codec.Encoder.

@@ -20,36 +20,60 @@ type SuspensionRules struct {
 	BaseTurns    uint64 `json:"base_turns"`
 	GrowthFactor uint64 `json:"growth_factor"`
 	MaxLevel     uint8  `json:"max_level"`
+	// MinTurnMs, unless 0, makes suspensions last in block time: each of their heights
+	// counts as the block interval, but at least as this. ReportWindowMs then replaces ReportWindow, except in ConvertToTime.
+	MinTurnMs uint64 `json:"min_turn_ms,omitzero"`
+	// ReportWindowMs is the block time for which a report counts after it has executed.
+	ReportWindowMs uint64 `json:"report_window_ms,omitzero"`
 }
 
-func (r SuspensionRules) isInWindow(report Report, height uint64) bool {
-	return report.Height <= height && height-report.Height <= r.ReportWindow
+func (r SuspensionRules) isInWindow(report Report, now Moment) bool {
+	if r.countsTime() {
+		return report.Height <= now.Height && now.TimeMs <= report.ExpiryMs
+	}
+	return report.Height <= now.Height && now.Height-report.Height <= r.ReportWindow
 }
 
 // suspendProposer keeps the proposer's previous suspension, which may cover the heights until the new one starts.
 // A suspension is forgotten once it has been over for as long as the next one would last.
-func (r SuspensionRules) suspendProposer(record *Record, validators *protocol.ValidatorSet, height uint64, proposer protocol.PublicKey) {
+func (r SuspensionRules) suspendProposer(record *Record, validators *protocol.ValidatorSet, now Moment, proposer protocol.PublicKey) {
 	latest, _ := record.findLatest(proposer)
 	record.Suspensions = slices.DeleteFunc(slices.Clone(record.Suspensions), func(old Suspension) bool {
-		return getPower(validators, old.Proposer) == 0 || (old.Proposer == proposer && old != latest) ||
-			height >= old.EndHeight+r.computeDuration(validators, r.getNextLevel(old))
+		return getPower(validators, old.Proposer) == 0 || (old.Proposer == proposer && old != latest) || r.isForgotten(old, validators, now)
 	})
-	added := Suspension{Proposer: proposer, StartHeight: height + r.StartDelay}
+	added := Suspension{Proposer: proposer, StartHeight: now.Height + r.StartDelay}
 	if previous, found := record.findLatest(proposer); found {
 		added.Level = r.getNextLevel(previous)
 	}
-	added.EndHeight = added.StartHeight + r.computeDuration(validators, added.Level)
+	if duration := r.computeDuration(validators, added.Level, now); r.countsTime() {
+		added.EndHeight, added.EndMs = OpenEnd, now.TimeMs+duration
+	} else {
+		added.EndHeight = added.StartHeight + duration
+	}
 	record.Suspensions = append(record.Suspensions, added)
+}
+
+func (r SuspensionRules) isForgotten(old Suspension, validators *protocol.ValidatorSet, now Moment) bool {
+	nextDuration := r.computeDuration(validators, r.getNextLevel(old), now)
+	if r.countsTime() {
+		// After a long halt the time has passed, but the suspension still ranks the next heights.
+		return now.Height >= old.EndHeight && now.TimeMs >= old.EndMs+nextDuration
+	}
+	return now.Height >= old.EndHeight+nextDuration
 }
 
 func (r SuspensionRules) getNextLevel(previous Suspension) uint8 {
 	return min(previous.Level+1, r.MaxLevel)
 }
 
-func (r SuspensionRules) computeDuration(validators *protocol.ValidatorSet, level uint8) uint64 {
+// computeDuration returns milliseconds if r counts time, and otherwise heights.
+func (r SuspensionRules) computeDuration(validators *protocol.ValidatorSet, level uint8, now Moment) uint64 {
 	heightCount := r.BaseTurns * uint64(validators.Len())
 	for range level {
 		heightCount *= r.GrowthFactor
+	}
+	if r.countsTime() {
+		return heightCount * max(r.MinTurnMs, now.BlockIntervalMs)
 	}
 	return heightCount
 }
@@ -71,7 +95,7 @@ func (r *Record) ListSuspended(validators *protocol.ValidatorSet, height uint64)
 		return nil
 	}
 	var power uint64
-	for _, suspension := range slices.SortedStableFunc(slices.Values(r.Suspensions), func(a, b Suspension) int { return cmp.Compare(b.EndHeight, a.EndHeight) }) {
+	for _, suspension := range slices.SortedStableFunc(slices.Values(r.Suspensions), compareLatestEndFirst) {
 		index, isValidator := validators.FindIndex(suspension.Proposer)
 		if !isValidator || height < suspension.StartHeight || height >= suspension.EndHeight || slices.Contains(indexes, index) {
 			continue
@@ -81,6 +105,11 @@ func (r *Record) ListSuspended(validators *protocol.ValidatorSet, height uint64)
 		}
 	}
 	return indexes
+}
+
+// compareLatestEndFirst keeps its order when EndSuspensions sets an end height, because equal times end in one block.
+func compareLatestEndFirst(a, b Suspension) int {
+	return cmp.Or(cmp.Compare(b.EndMs, a.EndMs), cmp.Compare(b.EndHeight, a.EndHeight))
 }
 
 func getPower(validators *protocol.ValidatorSet, key protocol.PublicKey) uint64 {

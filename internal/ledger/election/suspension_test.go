@@ -32,7 +32,7 @@ func newReportedNetwork(t *testing.T) *reportedNetwork {
 
 // addReports executes at height the reports of the first reporterCount validators.
 func (n *reportedNetwork) addReports(height, turnHeight uint64, proposerIndex, reporterCount int) {
-	tally := suspensionRules.NewTally(n.record, n.validators, height)
+	tally := suspensionRules.NewTally(n.record, n.validators, election.Moment{Height: height})
 	for index := range reporterCount {
 		tally.AddReport(election.Report{
 			ProposerReport: protocol.ProposerReport{Height: turnHeight, Proposer: n.validators.At(proposerIndex).PublicKey}, Reporter: n.validators.At(index).PublicKey,

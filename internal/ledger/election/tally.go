@@ -12,7 +12,7 @@ import (
 type Tally struct {
 	rules      SuspensionRules
 	validators *protocol.ValidatorSet
-	height     uint64
+	now        Moment
 
 	original  *Record
 	isChanged bool
@@ -31,9 +31,9 @@ type numberedReport struct {
 }
 
 // NewTally does not modify record, which may be nil.
-func (r SuspensionRules) NewTally(record *Record, validators *protocol.ValidatorSet, height uint64) *Tally {
+func (r SuspensionRules) NewTally(record *Record, validators *protocol.ValidatorSet, now Moment) *Tally {
 	t := &Tally{
-		rules: r, validators: validators, height: height, original: record, startHeights: make([]uint64, validators.Len()),
+		rules: r, validators: validators, now: now, original: record, startHeights: make([]uint64, validators.Len()),
 		openReports: make([][]numberedReport, validators.Len()), turnPowers: map[protocol.ProposerReport]uint64{},
 	}
 	if record == nil {
@@ -42,7 +42,7 @@ func (r SuspensionRules) NewTally(record *Record, validators *protocol.Validator
 	t.suspensions.Suspensions = record.Suspensions
 	t.indexSuspensions()
 	for _, report := range record.Reports {
-		if reporterIndex, isValidator := validators.FindIndex(report.Reporter); isValidator && r.isInWindow(report, height) {
+		if reporterIndex, isValidator := validators.FindIndex(report.Reporter); isValidator && r.isInWindow(report, now) {
 			t.appendReport(reporterIndex, report)
 		}
 	}
@@ -54,10 +54,13 @@ func (t *Tally) Validators() *protocol.ValidatorSet { return t.validators }
 
 // AddReport ignores a report that does not count.
 func (t *Tally) AddReport(report Report) {
+	if t.rules.countsTime() {
+		report.ExpiryMs = t.now.TimeMs + t.rules.ReportWindowMs
+	}
 	proposerIndex, isProposerValidator := t.validators.FindIndex(report.Proposer)
 	reporterIndex, isReporterValidator := t.validators.FindIndex(report.Reporter)
 	// A turn from before the latest suspension is already accounted for.
-	if !isProposerValidator || !isReporterValidator || !t.rules.isInWindow(report, t.height) || report.Height < t.startHeights[proposerIndex] {
+	if !isProposerValidator || !isReporterValidator || !t.rules.isInWindow(report, t.now) || report.Height < t.startHeights[proposerIndex] {
 		return
 	}
 	ownReports := t.openReports[reporterIndex]
@@ -90,7 +93,7 @@ func (t *Tally) suspendProposer(proposer protocol.PublicKey) {
 			return open.Proposer == proposer
 		})
 	}
-	t.rules.suspendProposer(&t.suspensions, t.validators, t.height, proposer)
+	t.rules.suspendProposer(&t.suspensions, t.validators, t.now, proposer)
 	t.indexSuspensions()
 }
 

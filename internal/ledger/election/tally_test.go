@@ -16,13 +16,13 @@ import (
 // addReportAsSpecified follows the steps of the specification on the stored lists.
 func addReportAsSpecified(rules SuspensionRules, record *Record, validators *protocol.ValidatorSet, height uint64, report Report) *Record {
 	latest, _ := record.findLatest(report.Proposer)
-	if getPower(validators, report.Proposer) == 0 || !rules.isInWindow(report, height) || report.Height < latest.StartHeight ||
+	if getPower(validators, report.Proposer) == 0 || !rules.isInWindow(report, Moment{Height: height}) || report.Height < latest.StartHeight ||
 		slices.ContainsFunc(record.Reports, func(open Report) bool { return open.Reporter == report.Reporter && open.Height >= report.Height }) {
 		return record
 	}
 	next, ownCount, power := &Record{Suspensions: record.Suspensions}, 0, uint64(0)
 	for _, open := range slices.Backward(append(slices.Clone(record.Reports), report)) {
-		if !rules.isInWindow(open, height) || getPower(validators, open.Reporter) == 0 {
+		if !rules.isInWindow(open, Moment{Height: height}) || getPower(validators, open.Reporter) == 0 {
 			continue
 		}
 		if open.Reporter == report.Reporter {
@@ -36,7 +36,7 @@ func addReportAsSpecified(rules SuspensionRules, record *Record, validators *pro
 	}
 	if 2*power > validators.TotalPower() {
 		next.Reports = slices.DeleteFunc(next.Reports, func(open Report) bool { return open.Proposer == report.Proposer })
-		rules.suspendProposer(next, validators, height, report.Proposer)
+		rules.suspendProposer(next, validators, Moment{Height: height}, report.Proposer)
 	}
 	return next
 }
@@ -61,7 +61,7 @@ func TestTallyMatchesTheSpecifiedSteps(t *testing.T) {
 		random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 		validators, err := protocol.NewValidatorSet(slices.Clone(members[1:]))
 		require.NoError(t, err)
-		tally, expected := rules.NewTally(record, validators, height), record
+		tally, expected := rules.NewTally(record, validators, Moment{Height: height}), record
 		for range random.IntN(20) {
 			turn := protocol.ProposerReport{Height: height + 1 - random.Uint64N(7), Proposer: members[random.IntN(3)].PublicKey}
 			report := Report{ProposerReport: turn, Reporter: validators.At(random.IntN(validators.Len())).PublicKey}
@@ -83,7 +83,7 @@ func TestTallyMatchesTheSpecifiedSteps(t *testing.T) {
 func tallyLargestBlock(validators *protocol.ValidatorSet) *Record {
 	const height = 100
 	rules := SuspensionRules{ReportWindow: 64, MaxOpenReports: 4}
-	tally := rules.NewTally(nil, validators, height)
+	tally := rules.NewTally(nil, validators, Moment{Height: height})
 	for turnHeight := height - rules.ReportWindow; turnHeight <= height; turnHeight++ {
 		for index := range validators.Len() / 3 {
 			turn := protocol.ProposerReport{Height: turnHeight, Proposer: validators.At(0).PublicKey}

@@ -105,6 +105,9 @@ func (d *Document) buildSystem() (*rules.System, error) {
 	}, nil
 }
 
+// GetRegions returns the regions of Validators.
+func (d *Document) GetRegions() protocol.Regions { return d.mustBuildSystem().Regions.Current }
+
 func (d *Document) buildRegions() (protocol.Regions, error) {
 	names := make([]string, len(d.Validators))
 	for index, validator := range d.Validators {

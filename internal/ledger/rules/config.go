@@ -44,6 +44,9 @@ type Config struct {
 	// KeepsGovernanceAccounts lets a validator keep its governance keys when its voting key is rotated.
 	KeepsGovernanceAccounts bool          `json:"keeps_governance_accounts,omitzero"`
 	Payments                PaymentLimits `json:"payments,omitzero"`
+	// PostponementMs, unless 0, replaces PostponementBlocks, and makes activation_delay count seconds of block time.
+	PostponementMs  uint64               `json:"postponement_ms,omitzero"`
+	ClosedProposals ClosedProposalLimits `json:"closed_proposals,omitzero"`
 	// IsInRulesDigest makes a build with another Config signal another digest.
 	IsInRulesDigest bool `json:"is_in_rules_digest,omitzero"`
 }
@@ -90,6 +93,12 @@ func NewDecodingLimits() DecodingLimits {
 		MaxSignalVersions: protocol.MaxSignalVersions, MaxProposalActions: protocol.MaxProposalActions,
 		MaxAssetScale: protocol.MaxAssetScale, NamePattern: protocol.NamePattern, AssetCodePattern: protocol.AssetCodePattern,
 	}
+}
+
+// ClosedProposalLimits bounds System.ClosedProposals. It is zero in a version without them.
+type ClosedProposalLimits struct {
+	MaxCount            int `json:"max_count"`
+	MaxCountPerProposer int `json:"max_count_per_proposer"`
 }
 
 // PaymentLimits records the constants of packages protocol and record that apply to payment records.

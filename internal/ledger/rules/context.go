@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 
 	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
@@ -17,7 +16,9 @@ import (
 type Context struct {
 	Height uint64
 
-	timeMs uint64
+	timeMs, parentTimeMs uint64
+	// initialDelay is activation_delay before the block's transactions, in the unit of its version.
+	initialDelay uint64
 	// Every block time in this range gives the instructions the same answers so far.
 	minTimeMs, maxTimeMs uint64
 	definition           *Definition
@@ -161,14 +162,21 @@ func SetEncoded[T codec.Encoder](c *Context, keyIndex int, value T) {
 // DeleteValue removes an entry that is not a balance.
 func (c *Context) DeleteValue(keyIndex int) { c.accesses[keyIndex].after = c.overlay.storeDeletion() }
 
-// beginBlock advances the validator sets and closes expired proposals.
-func (c *Context) beginBlock() {
-	c.advanceMembership()
-	isExpired := func(proposal *protocol.Proposal) bool { return c.IsTimeAfter(proposal.ExpiryMs) }
-	if slices.ContainsFunc(c.parent.Proposals, isExpired) {
-		system := c.EditSystem()
-		system.Proposals = slices.DeleteFunc(system.Proposals, isExpired)
+// beginBlock advances the validator sets and closes expired proposals. parentVersion executed the parent.
+func (c *Context) beginBlock(parentVersion protocol.Version) {
+	if parentVersion < FirstBlockTimeVersion && c.definition.Version >= FirstBlockTimeVersion {
+		c.convertHeightsToTime()
 	}
+	c.initialDelay = c.system.Parameters.ActivationDelay
+	c.advanceMembership()
+	c.CloseProposals(protocol.ProposalExpired, func(proposal *protocol.Proposal) bool { return c.IsTimeAfter(proposal.ExpiryMs) })
+}
+
+// endBlock runs after the transactions. It may read c.timeMs, which is final.
+func (c *Context) endBlock(nextVersion protocol.Version) {
+	c.trimClosedProposals()
+	c.endSuspensions()
+	c.advanceActivation(nextVersion)
 }
 
 // fork returns a context that continues c without modifying it.

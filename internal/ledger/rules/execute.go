@@ -97,7 +97,7 @@ func (p *Prefix) Finish(openReader OpenReaderFunc, input Input) (*Execution, err
 // buildExecution ends the block of p, whose last part made changes.
 func (p *Prefix) buildExecution(input Input, changes *Changes) *Execution {
 	context := p.context
-	context.advanceActivation(input.NextVersion)
+	context.endBlock(input.NextVersion)
 	changes.Writes, changes.System = append(changes.Writes, listSystemWrites(context.parent, context.system)...), context.system
 	results, leaves := p.joinResults()
 	execution := &Execution{Results: results, ReceiptsTree: protocol.NewMerkleTreeInRanges(leaves, hashConcurrently), Changes: *changes}

@@ -38,8 +38,10 @@ func (d *Definition) beginBlock(system *System, parent protocol.Header, timeMs u
 	if parent.NextVersion != system.Version || parent.NextValidatorsHash != system.Validators.Hash() {
 		return nil, fmt.Errorf("system state does not belong to the parent at height %d", parent.Height)
 	}
-	empty := &Prefix{context: &Context{Height: parent.Height + 1, timeMs: timeMs, maxTimeMs: math.MaxUint64, definition: d, parent: system, system: system}}
-	empty.context.beginBlock()
+	empty := &Prefix{context: &Context{
+		Height: parent.Height + 1, timeMs: timeMs, parentTimeMs: parent.TimeMs, maxTimeMs: math.MaxUint64, definition: d, parent: system, system: system,
+	}}
+	empty.context.beginBlock(parent.Version)
 	return empty, nil
 }
 

@@ -6,7 +6,7 @@ import "nerova.example/ledger/internal/ledger/election"
 func (c *Context) AddProposerReport(report election.Report) {
 	if c.reports == nil || c.reports.Validators() != c.system.NextValidators {
 		c.storeProposerReports()
-		c.reports = c.definition.Config.Election.Suspension.NewTally(c.system.Proposers, c.system.NextValidators, c.Height)
+		c.reports = c.definition.Config.Election.Suspension.NewTally(c.system.Proposers, c.system.NextValidators, c.getMoment())
 	}
 	c.reports.AddReport(report)
 }

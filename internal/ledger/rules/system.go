@@ -31,8 +31,11 @@ type System struct {
 	GovernanceAccounts protocol.GovernanceAccounts
 	// Schedule is zero unless an upgrade is scheduled.
 	Schedule Schedule
+	// NotBeforeMs is the earliest block time that governance has set for the next version, or 0.
+	NotBeforeMs uint64
 	// Proposals lists the open governance proposals, oldest first.
-	Proposals []*protocol.Proposal
+	Proposals       []*protocol.Proposal
+	ClosedProposals protocol.ClosedProposals
 	// Proposers is nil until a validator has reported a proposer.
 	Proposers     *election.Record
 	PaymentPolicy protocol.PaymentPolicy
@@ -56,10 +59,11 @@ func (s *System) FindProposalIndex(id protocol.Hash) (int, bool) {
 }
 
 // clone returns a copy in which signals and proposals can be replaced and
-// assets appended. The pointed-to values remain shared.
+// assets and closed proposals appended. The pointed-to values remain shared.
 func (s *System) clone() *System {
 	clone := *s
 	clone.Assets = slices.Clip(s.Assets)
+	clone.ClosedProposals = slices.Clip(s.ClosedProposals)
 	clone.Proposals = slices.Clone(s.Proposals)
 	if clone.Signals = maps.Clone(s.Signals); clone.Signals == nil {
 		clone.Signals = map[protocol.PublicKey]*protocol.Signal{}

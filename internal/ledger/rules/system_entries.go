@@ -28,6 +28,8 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		PaymentPolicy:  loadSingleValue(loader, protocol.KeyPaymentPolicy, protocol.ReadPaymentPolicy),
 	}
 	system.GovernanceAccounts = loadSingleValue(loader, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts)
+	system.ClosedProposals = loadSingleValue(loader, protocol.KeyClosedProposals, protocol.ReadClosedProposals)
+	system.NotBeforeMs = loadSingleValue(loader, protocol.KeyActivationTime, readNotBefore)
 	if loader.err == nil {
 		system.Signals = loader.loadSignals(system.NextValidators)
 	}
@@ -156,6 +158,10 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	if !before.Regions.isEqual(after.Regions) {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyRegions), after.Regions)
 	}
+	if !slices.Equal(before.ClosedProposals, after.ClosedProposals) {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyClosedProposals), after.ClosedProposals)
+	}
+	writes.updateNotBefore(before.NotBeforeMs, after.NotBeforeMs)
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)
 	return writes
@@ -166,6 +172,16 @@ func (w *systemWrites) put(key protocol.Hash, value codec.Encoder) {
 }
 
 func (w *systemWrites) delete(key protocol.Hash) { *w = append(*w, trie.Entry{Key: key}) }
+
+func (w *systemWrites) updateNotBefore(beforeMs, afterMs uint64) {
+	switch key := protocol.ComputeSystemKey(protocol.KeyActivationTime); afterMs {
+	case beforeMs:
+	case 0:
+		w.delete(key)
+	default:
+		w.put(key, notBefore(afterMs))
+	}
+}
 
 func (w *systemWrites) updateSignals(before, after *System) {
 	for _, validator := range after.NextValidators.Validators() {
@@ -199,6 +215,17 @@ func (w *systemWrites) updateProposals(before, after []*protocol.Proposal) {
 			w.delete(protocol.ComputeProposalKey(proposal.ID))
 		}
 	}
+}
+
+type notBefore uint64
+
+func (n notBefore) EncodeTo(w *codec.Writer) { w.Uint64(uint64(n)) }
+
+func readNotBefore(r *codec.Reader) (timeMs uint64) {
+	if r.Len() == 0 {
+		return 0
+	}
+	return r.Uint64()
 }
 
 type assetCount uint32

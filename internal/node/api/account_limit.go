@@ -33,8 +33,8 @@ var limitedPaths = []string{
 var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
 	keys := map[protocol.Hash]bool{{}: true}
 	for _, kind := range []protocol.KeyKind{
-		protocol.KeyRegions, protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
-		protocol.KeyGovernanceAccounts, protocol.KeyPaymentPolicy,
+		protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
+		protocol.KeyGovernanceAccounts, protocol.KeyPaymentPolicy, protocol.KeyRegions, protocol.KeyActivationTime,
 	} {
 		keys[protocol.ComputeSystemKey(kind)] = true
 	}

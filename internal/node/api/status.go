@@ -36,7 +36,8 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	}
 	for _, suspension := range system.Proposers.ListActive(system.Validators, status.Header.Height+1) {
 		operator, _ := findOperatorAndPower(system.Validators, suspension.Proposer)
-		response.Suspensions = append(response.Suspensions, &nerovav1.Suspension{PublicKey: suspension.Proposer.String(), Operator: operator, EndHeight: suspension.EndHeight})
+		endHeight, _ := suspension.EstimateEnd(system.GetMoment(status.Header))
+		response.Suspensions = append(response.Suspensions, &nerovav1.Suspension{PublicKey: suspension.Proposer.String(), Operator: operator, EndHeight: endHeight})
 	}
 	if progress := status.Progress; progress != nil {
 		response.Reason += "; " + progress.String()

@@ -15,20 +15,18 @@ func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRe
 	status := s.backend.GetStatus()
 	header, system := s.backend.GetHead()
 	leading := system.SummarizeReadiness()
-	parameters, totalPower, requiredPower := system.Parameters, leading.TotalPower, leading.RequiredPower
+	totalPower, requiredPower := leading.TotalPower, leading.RequiredPower
 	response := &nerovav1.GetUpgradeStatusResponse{
 		GenesisHash: s.genesisHash, Height: header.Height, IsCurrent: status.IsCurrent,
 		ActiveVersion: uint32(system.Version), NextVersion: uint32(leading.Version),
 		TotalPower: totalPower, ReadyPower: leading.Power,
 		RequiredPower: requiredPower, MissingPower: requiredPower - min(leading.Power, requiredPower),
-		ScheduledHeight: system.Schedule.Height, Operators: tallyOperators(system, leading.VersionDigest),
+		Operators: tallyOperators(system, leading.VersionDigest),
 	}
 	if leading.Power > 0 {
 		response.RulesDigest = leading.Digest.String()
 	}
-	if system.Schedule.Height > header.Height {
-		response.EstimatedTimeMs = header.TimeMs + (system.Schedule.Height-header.Height)*parameters.BlockIntervalMs
-	}
+	response.ScheduledHeight, response.EstimatedTimeMs = system.EstimateConfirmation(header)
 	return response, nil
 }
 

@@ -68,6 +68,7 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		return nil, newInputError("after is %.40q, expected a height", request.FormValue("after"))
 	}
 	system, readiness := sample.System, sample.Readiness
+	scheduledHeight, _ := system.EstimateConfirmation(sample.Header)
 	response := overview{
 		PageVersion: s.pageVersion, Genesis: system.Genesis, Parameters: system.Parameters, ProtocolVersion: system.Version,
 		Height: sample.Header.Height, NetworkHeight: sample.NetworkHeight,
@@ -77,7 +78,7 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		},
 		Upgrade: upgradeSummary{
 			Version: readiness.Version, ReadyPower: readiness.Power, RequiredPower: readiness.RequiredPower,
-			TotalPower: readiness.TotalPower, ScheduledHeight: system.Schedule.Height,
+			TotalPower: readiness.TotalPower, ScheduledHeight: scheduledHeight,
 			IsSupported: slices.Contains(sample.Supported, readiness.Version) &&
 				system.ClassifySignal(sample.PublicKey, readiness.VersionDigest) != rules.SignalMismatched,
 		},

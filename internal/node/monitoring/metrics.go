@@ -109,7 +109,8 @@ func (w gaugeWriter) writeUpgrade(s *Sample) {
 	w.writeGauge("nerova_block_interval_seconds", "Configured time between blocks.", float64(s.System.Parameters.BlockIntervalMs)/1000, nil)
 	w.writeGauge("nerova_upgrade_ready_power", "Power that signals the leading rules digest of the next version.", float64(s.Readiness.Power), nil)
 	w.writeGauge("nerova_upgrade_required_power", "Power that schedules the next version.", float64(s.Readiness.RequiredPower), nil)
-	w.writeGauge("nerova_upgrade_scheduled_height", "Height that may confirm the next version, or 0.", float64(s.System.Schedule.Height), nil)
+	scheduledHeight, _ := s.System.EstimateConfirmation(s.Header)
+	w.writeGauge("nerova_upgrade_scheduled_height", "Height that may confirm the next version, or 0.", float64(scheduledHeight), nil)
 	w.writeGauge("nerova_upgrade_supported", "1 if this release has the next version.", convertBool(slices.Contains(s.Supported, s.Readiness.Version)), nil)
 	var mismatchedPower uint64
 	for _, validator := range s.Validators {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -39,8 +40,8 @@ func FetchProposal(ctx context.Context, ledger *client.Client, id protocol.Hash)
 	return snapshot, err
 }
 
-// FetchProposalStatus returns the status of a proposal, and its tally if it is open. It reads the blocks
-// since earlier, because neither a receipt nor the state records why a proposal closed.
+// FetchProposalStatus returns the status of a proposal, and its tally if it is open. Unless the state
+// records why the proposal closed, as it does from protocol version 6, it reads the blocks since earlier.
 // It returns no error, because a failed read must not hide the receipt.
 func FetchProposalStatus(ctx context.Context, ledger *client.Client, earlier ProposalSnapshot, before State) (Status, *Tally) {
 	latest, proposalErr := FetchProposal(ctx, ledger, earlier.ID)
@@ -49,6 +50,11 @@ func FetchProposalStatus(ctx context.Context, ledger *client.Client, earlier Pro
 		return StatusUnknown, nil
 	} else if latest.Proposal != nil {
 		return StatusOpen, new(after.TallyApprovals(latest.Proposal))
+	}
+	if after.Version >= rules.FirstBlockTimeVersion {
+		if outcome, _ := after.FetchOutcome(ctx, ledger, earlier.ID); outcome != nil {
+			return outcome.Status, nil
+		}
 	}
 	history := newClosure(new(*earlier.Proposal), before)
 	for block, err := range ledger.StreamBlocks(ctx, client.BlockRange{From: earlier.Height + 1, To: latest.Height}) {

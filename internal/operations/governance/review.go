@@ -55,6 +55,8 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, protocol.Parameters{})
 	case protocol.SetPaymentRetention:
 		return "set_payment_retention", fmt.Sprintf("set %s to %d", RetentionParameter, action.RetentionMs)
+	case protocol.SetActivationTime:
+		return "set_activation_time", describeActivationTime(action)
 	case protocol.SetRegion:
 		return "set_region", s.describeRegionChange(action)
 	case protocol.SetPreferredRegions:

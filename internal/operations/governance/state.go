@@ -80,7 +80,7 @@ func (s State) previewActions(actions []protocol.Action) (members []protocol.Val
 	if err != nil {
 		return nil, State{}, err
 	}
-	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets, Regions: rules.RegionState{Next: s.Regions}}
+	system := &rules.System{Version: s.Version, NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets, Regions: rules.RegionState{Next: s.Regions}}
 	preview, code := v1.PreviewActions(config, system, actions)
 	if code != protocol.ResultSucceeded {
 		return nil, State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
@@ -102,7 +102,7 @@ func ExplainResultCode(code protocol.ResultCode) string {
 		protocol.ResultInvalidValidatorSet: fmt.Sprintf("a new key is already a validator, a changed key is not one, "+
 			"a power is outside 1 to 2^40, a region's name is invalid, or the set would not have 1 to %d members", protocol.MaxValidators),
 		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, the asset list is full, or the asset of a new issuer or a burn is not defined",
-		protocol.ResultInvalidParameters: "a parameter is out of range, or a preferred region has no validator or is listed twice",
+		protocol.ResultInvalidParameters: "a parameter is out of range, a preferred region has no validator or is listed twice, or an activation time is not for the next version",
 		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
 		protocol.ResultUnauthorized:      "the signing key is no longer a validator or its governance key",
 		protocol.ResultTooManyProposals:  "this validator has too many open proposals: withdraw one",

@@ -100,7 +100,7 @@ func NewChecker(config Config) (*Checker, error) {
 	checkpoint := config.Genesis.Checkpoint()
 	c := &Checker{
 		config: config, signatures: sigverify.New(), executions: newExecutionIndex(cmp.Or(config.LastLine, math.MaxUint32)),
-		readiness: newReadinessTally(config.Genesis.Parameters), repeatedCalls: map[uint64][]paymentCall{},
+		readiness: newReadinessTally(config.Genesis.Version, config.Genesis.Parameters), repeatedCalls: map[uint64][]paymentCall{},
 	}
 	c.summary.ShardCount = config.ShardCount
 	c.summary.Blocks = []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}

@@ -15,19 +15,37 @@ type readinessTally struct {
 	signals    map[protocol.PublicKey]protocol.Signal
 	// readyHeight is the height since which the next version has had enough power, or 0.
 	readyHeight uint64
+	// readyMs is the block time of readyHeight.
+	readyMs uint64
+	// delayMs is activation_delay from version 6, which measures it in block time.
+	delayMs uint64
 	// hasGovernance disables the check, because the parameters may have changed.
 	hasGovernance bool
 }
 
-func newReadinessTally(parameters protocol.Parameters) *readinessTally {
-	return &readinessTally{parameters: parameters, signals: map[protocol.PublicKey]protocol.Signal{}}
+// blockTimeVersion is the first version whose activation_delay is in seconds.
+const blockTimeVersion protocol.Version = 6
+
+func newReadinessTally(genesisVersion protocol.Version, parameters protocol.Parameters) *readinessTally {
+	unitMs := parameters.BlockIntervalMs
+	if genesisVersion >= blockTimeVersion {
+		unitMs = 1000
+	}
+	return &readinessTally{parameters: parameters, signals: map[protocol.PublicKey]protocol.Signal{}, delayMs: unitMs * parameters.ActivationDelay}
+}
+
+func (t *readinessTally) hasDelayPassed(header protocol.Header) bool {
+	if header.Version >= blockTimeVersion {
+		return header.TimeMs >= t.readyMs+t.delayMs
+	}
+	return header.Height >= t.readyHeight+t.parameters.ActivationDelay
 }
 
 func (t *readinessTally) checkBlock(record *blocklog.Record, validators *protocol.ValidatorSet, violations *Violations) {
 	header := record.Header
 	if header.NextVersion > header.Version {
-		if !t.hasGovernance && (t.readyHeight == 0 || header.Height < t.readyHeight+t.parameters.ActivationDelay) {
-			violations.addf(KindEarlyActivation, "height %d confirms version %d before %d/%d of power has signaled it for %d blocks",
+		if !t.hasGovernance && (t.readyHeight == 0 || !t.hasDelayPassed(header)) {
+			violations.addf(KindEarlyActivation, "height %d confirms version %d before %d/%d of power has signaled it for activation_delay %d",
 				header.Height, header.NextVersion, t.parameters.ReadinessNumerator, t.parameters.ReadinessDenominator, t.parameters.ActivationDelay)
 		}
 		t.readyHeight = 0
@@ -36,7 +54,7 @@ func (t *readinessTally) checkBlock(record *blocklog.Record, validators *protoco
 	if !t.isReady(header.NextVersion+1, validators) {
 		t.readyHeight = 0
 	} else if t.readyHeight == 0 {
-		t.readyHeight = header.Height
+		t.readyHeight, t.readyMs = header.Height, header.TimeMs
 	}
 }
 

@@ -33,7 +33,9 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 	}
 	ledger.SetGenesisPolicy(config.Genesis.Version, config.Genesis.PaymentRetentionMs)
 	replay := &modelReplay{ledger: ledger, probes: map[uint64]*probe{}, summary: summary}
-	replay.governance = model.NewGovernance(ledger, config.Genesis.Checkpoint().NextValidators.Validators(), config.Genesis.Parameters)
+	validators := config.Genesis.Checkpoint().NextValidators.Validators()
+	replay.governance = model.NewGovernance(ledger, validators, config.Genesis.Parameters)
+	replay.governance.SetGenesisRegions(validators, config.Genesis.GetRegions())
 	for _, account := range loadgen.ListProbedAccounts() {
 		replay.probes[account] = &probe{key: protocol.ComputeBalanceKey(loadgen.DeriveKey(account).PublicKey().Address(), 0)}
 	}

@@ -41,7 +41,7 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
 		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{},
-		control: newAccountControl(system.Validators, system.Parameters),
+		control: newAccountControl(system),
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))
@@ -199,7 +199,7 @@ func (s *simulation) countBlockBranches(head *chain.Head, next *rules.System) {
 		"activation":                isConfirming,
 		"activation_in_later_round": isConfirming && head.Certificate.Round > 0,
 		"activation_postponed":      wasDue && !isConfirming,
-		"activation_canceled":       previous.Schedule.Height != 0 && next.Schedule.Height == 0 && !isConfirming,
+		"activation_canceled":       previous.Schedule.IsSet() && !next.Schedule.IsSet() && !isConfirming,
 		"validator_set_change":      header.NextValidatorsHash != header.ValidatorsHash,
 		"commit_in_round_1":         head.Certificate.Round == 1,
 		"commit_after_round_2":      head.Certificate.Round > 2,

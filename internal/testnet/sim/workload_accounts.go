@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
@@ -27,12 +28,14 @@ type accountControl struct {
 	isTracked  map[protocol.TransactionID]bool
 }
 
-func newAccountControl(validators *protocol.ValidatorSet, parameters protocol.Parameters) accountControl {
+func newAccountControl(system *rules.System) accountControl {
 	supply := protocol.NewAmount(openingBalance)
 	balances := []trie.Entry{genesis.NewBalanceEntry(getAddress(sharedAccountIndex), restrictedAsset, supply)}
 	ledger, err := model.NewLedger([]model.Asset{restrictedAsset: {Issuer: getAddress(issuerIndex), Supply: supply}}, entryfile.IterateSlice(balances), nil)
 	requireNoError(err)
-	return accountControl{ledger: ledger, governance: model.NewGovernance(ledger, validators.Validators(), parameters), isTracked: map[protocol.TransactionID]bool{}}
+	governance := model.NewGovernance(ledger, system.Validators.Validators(), system.Parameters)
+	governance.SetGenesisRegions(system.Validators.Validators(), system.Regions.Current)
+	return accountControl{ledger: ledger, governance: governance, isTracked: map[protocol.TransactionID]bool{}}
 }
 
 // drawSigners returns the original key of the shared account, another key or both.

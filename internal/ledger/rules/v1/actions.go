@@ -21,6 +21,8 @@ type draft struct {
 	parameters       protocol.Parameters
 	// retentionMs is 0 unless an action sets the retention of payment records.
 	retentionMs uint64
+	nextVersion protocol.Version
+	notBeforeMs uint64
 }
 
 // evaluateActions applies actions to a copy of system's values. Only the final
@@ -30,6 +32,7 @@ func evaluateActions(config rules.Config, system *rules.System, actions []protoc
 	d := &draft{config: config, validators: system.NextValidators.Validators(), assets: slices.Clip(system.Assets), parameters: system.Parameters}
 	d.regionNames, d.preferredRegions = make([]string, len(d.validators)), system.Regions.Next.Preferred
 	copy(d.regionNames, system.Regions.Next.Names)
+	d.nextVersion, d.notBeforeMs = system.Version+1, system.NotBeforeMs
 	for _, action := range actions {
 		if code := d.applyAction(action); code != protocol.ResultSucceeded {
 			return nil, code
@@ -74,6 +77,9 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 	case protocol.SetPaymentRetention:
 		d.retentionMs = action.RetentionMs
 		isValid, failure = protocol.ValidatePaymentRetention(action.RetentionMs) == nil, protocol.ResultInvalidParameters
+	case protocol.SetActivationTime:
+		d.notBeforeMs = action.NotBeforeMs
+		isValid, failure = action.Version == d.nextVersion, protocol.ResultInvalidParameters
 	case protocol.SetRegion:
 		isValid = d.setRegion(action)
 	case protocol.SetPreferredRegions:
@@ -151,12 +157,13 @@ func enactActions(context *rules.Context, actions []protocol.Action) protocol.Re
 	}
 	system := context.EditSystem()
 	if d.config.ClosesOutdatedProposals && d.parameters != system.Parameters {
-		system.Proposals = slices.DeleteFunc(system.Proposals, (*protocol.Proposal).ReplacesAllParameters)
+		context.CloseProposals(protocol.ProposalOutdated, (*protocol.Proposal).ReplacesAllParameters)
 	}
 	if d.config.KeepsGovernanceAccounts {
 		updateGovernanceAccounts(context, actions)
 	}
 	system.Assets, system.Parameters, system.Regions.Next = d.assets, d.parameters, d.buildRegions()
+	system.NotBeforeMs = d.notBeforeMs
 	if policy := &system.PaymentPolicy; d.retentionMs != 0 {
 		policy.MinCreatedMs = policy.ComputeWatermarkMs(context.ReadTimeMs())
 		policy.RetentionMs = d.retentionMs
@@ -166,14 +173,15 @@ func enactActions(context *rules.Context, actions []protocol.Action) protocol.Re
 		if err != nil {
 			panic(fmt.Sprintf("v1: evaluateActions accepted an invalid validator set: %v", err))
 		}
-		replaceValidators(system, validators)
+		replaceValidators(context, validators)
 	}
 	return protocol.ResultSucceeded
 }
 
 // replaceValidators installs the latest set, discards the signals, proposals
 // and approvals of departed keys, and recounts the remaining approvals.
-func replaceValidators(system *rules.System, validators *protocol.ValidatorSet) {
+func replaceValidators(context *rules.Context, validators *protocol.ValidatorSet) {
+	system := context.EditSystem()
 	previous := system.NextValidators
 	system.NextValidators = validators
 	hasDeparted := func(key protocol.PublicKey) bool { return getPower(system, key) == 0 }
@@ -182,7 +190,7 @@ func replaceValidators(system *rules.System, validators *protocol.ValidatorSet) 
 			delete(system.Signals, validator.PublicKey)
 		}
 	}
-	system.Proposals = slices.DeleteFunc(system.Proposals, func(proposal *protocol.Proposal) bool { return hasDeparted(proposal.Proposer) })
+	context.CloseProposals(protocol.ProposalProposerLeft, func(proposal *protocol.Proposal) bool { return hasDeparted(proposal.Proposer) })
 	for index, proposal := range system.Proposals {
 		updated := *proposal
 		updated.Approvals, updated.ApprovedPower = slices.DeleteFunc(slices.Clone(proposal.Approvals), hasDeparted), 0

@@ -45,7 +45,7 @@ func (m member) applyPropose(context *rules.Context, transaction *protocol.Trans
 	}
 	power := getPower(system, proposer)
 	if system.NextValidators.IsQuorum(power) && !protocol.HasBurn(operation.Actions) {
-		return enactActions(context, operation.Actions)
+		return enactProposal(context, &protocol.Proposal{ID: protocol.ComputeProposalID(transaction.ID()), Proposer: proposer, Actions: operation.Actions})
 	}
 	// Reject now what would fail after days of collecting approvals.
 	if _, code := evaluateActions(config, system, operation.Actions); code != protocol.ResultSucceeded {
@@ -86,8 +86,9 @@ func (m member) applyApprove(context *rules.Context, _ *protocol.Transaction, op
 	if system.NextValidators.IsQuorum(proposal.ApprovedPower) && !protocol.HasBurn(proposal.Actions) {
 		// Actions that have become invalid close the proposal too. Otherwise any
 		// one approver could enact them by surprise once they are valid again.
-		closeProposal(context, index)
-		return enactActions(context, proposal.Actions)
+		edited := context.EditSystem()
+		edited.Proposals = slices.Delete(edited.Proposals, index, index+1)
+		return enactProposal(context, &proposal)
 	}
 	if isNew {
 		context.EditSystem().Proposals[index] = &proposal
@@ -102,7 +103,7 @@ func (m member) applyWithdraw(context *rules.Context, _ *protocol.Transaction, o
 		return protocol.ResultUnknownProposal
 	}
 	if proposal := system.Proposals[index]; proposal.Proposer == validator {
-		closeProposal(context, index)
+		context.CloseProposals(protocol.ProposalWithdrawn, func(open *protocol.Proposal) bool { return open == proposal })
 	} else if approvalIndex := slices.Index(proposal.Approvals, validator); approvalIndex >= 0 {
 		updated := *proposal
 		updated.Approvals = slices.Concat(proposal.Approvals[:approvalIndex], proposal.Approvals[approvalIndex+1:])
@@ -112,7 +113,12 @@ func (m member) applyWithdraw(context *rules.Context, _ *protocol.Transaction, o
 	return protocol.ResultSucceeded
 }
 
-func closeProposal(context *rules.Context, index int) {
-	system := context.EditSystem()
-	system.Proposals = slices.Delete(system.Proposals, index, index+1)
+// enactProposal applies the actions of a proposal that is not open, and records the outcome.
+func enactProposal(context *rules.Context, proposal *protocol.Proposal) protocol.ResultCode {
+	code, outcome := enactActions(context, proposal.Actions), protocol.ProposalEnacted
+	if code != protocol.ResultSucceeded {
+		outcome = protocol.ProposalFailed
+	}
+	context.RecordClosure(proposal, outcome, code)
+	return code
 }

@@ -60,16 +60,16 @@ func (b *frozenBurn) Apply(context *rules.Context) protocol.ResultCode {
 	}
 	code := v1.BurnAmount(context, b.operation.Amount)
 	if code == protocol.ResultSucceeded {
-		removeAction(context.EditSystem(), proposalIndex, actionIndex)
+		removeAction(context, proposalIndex, actionIndex)
 	}
 	return code
 }
 
 // removeAction closes the proposal if no action remains.
-func removeAction(system *rules.System, proposalIndex, actionIndex int) {
+func removeAction(context *rules.Context, proposalIndex, actionIndex int) {
+	system := context.EditSystem()
 	updated := *system.Proposals[proposalIndex]
 	updated.Actions = slices.Delete(slices.Clone(updated.Actions), actionIndex, actionIndex+1)
-	if system.Proposals[proposalIndex] = &updated; len(updated.Actions) == 0 {
-		system.Proposals = slices.Delete(system.Proposals, proposalIndex, proposalIndex+1)
-	}
+	system.Proposals[proposalIndex] = &updated
+	context.CloseProposals(protocol.ProposalEnacted, func(proposal *protocol.Proposal) bool { return len(proposal.Actions) == 0 })
 }

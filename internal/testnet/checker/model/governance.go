@@ -30,6 +30,8 @@ type Governance struct {
 	// keptAccounts holds the governance accounts that rotations have kept.
 	keptAccounts       map[protocol.PublicKey]protocol.Address
 	proposalLifetimeMs uint64
+	regions            map[protocol.PublicKey]string
+	preferredRegions   []string
 }
 
 // NewGovernance returns the governance of ledger at genesis.
@@ -37,6 +39,7 @@ func NewGovernance(ledger *Ledger, validators []protocol.Validator, parameters p
 	g := &Governance{
 		ledger: ledger, powers: map[protocol.PublicKey]uint64{}, proposals: map[protocol.Hash]proposal{},
 		keptAccounts: map[protocol.PublicKey]protocol.Address{}, proposalLifetimeMs: parameters.ProposalLifetimeMs,
+		regions: map[protocol.PublicKey]string{},
 	}
 	ledger.governance = g
 	for _, validator := range validators {
@@ -77,7 +80,7 @@ func (g *Governance) ApplyResult(header *protocol.Header, transaction *protocol.
 	open.approvals[validator] = format.Kind != protocol.KindWithdraw
 	if open.approvals[validator] && g.hasQuorum(open) && !protocol.HasBurn(open.actions) {
 		delete(g.proposals, id)
-		g.enactActions(header, open.actions)
+		return cmp.Or(g.enactActions(header, open.actions), r.Finish())
 	} else if !open.approvals[open.proposer] {
 		delete(g.proposals, id)
 	}
@@ -127,9 +130,10 @@ func (g *Governance) hasQuorum(open proposal) bool {
 	return 3*approvedPower > 2*totalPower
 }
 
-func (g *Governance) enactActions(header *protocol.Header, actions []protocol.Action) {
+func (g *Governance) enactActions(header *protocol.Header, actions []protocol.Action) (err error) {
 	var retentionMs uint64
 	for _, action := range actions {
+		err = cmp.Or(err, g.applyRegionAction(header.Version, action))
 		switch action := action.(type) {
 		case protocol.AddValidator:
 			g.powers[action.PublicKey] = action.Power
@@ -161,4 +165,5 @@ func (g *Governance) enactActions(header *protocol.Header, actions []protocol.Ac
 	for _, open := range g.proposals {
 		maps.DeleteFunc(open.approvals, func(validator protocol.PublicKey, _ bool) bool { return g.powers[validator] == 0 })
 	}
+	return cmp.Or(err, g.checkPreference(actions))
 }
