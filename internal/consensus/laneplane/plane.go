@@ -18,9 +18,11 @@ import (
 
 // Plane is a dissemination.DataPlane, whose comments describe its methods.
 type Plane struct {
-	config    dissemination.Config
-	proposers dissemination.Proposers
-	nonce     uint64
+	// Statistics may be replaced before the first BeginHeight.
+	Statistics *lanes.Statistics
+	config     dissemination.Config
+	proposers  dissemination.Proposers
+	nonce      uint64
 	// core is nil until the first BeginHeight.
 	core       *lanes.Plane
 	layouts    []*lanes.Layout
@@ -55,7 +57,7 @@ func newHeightState(view *peers.View) *heightState {
 
 // New returns a Plane without transactions. nonce must be random for each process.
 func New(config dissemination.Config, proposers dissemination.Proposers, nonce uint64) *Plane {
-	return &Plane{config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
+	return &Plane{Statistics: new(lanes.Statistics), config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
 }
 
 // signatureVerifier implements lanes.Verifier.
@@ -71,7 +73,7 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 		// A process creates another Plane after it has loaded a snapshot, and so at another height.
 		p.core = lanes.NewPlane(now, lanes.Config{
 			Key: p.config.Key, Genesis: p.config.Genesis, Nonce: uint32(p.nonce + height.Current.Height()),
-			Peers: validatorPeers{p}, Verifier: signatureVerifier{p.config.Verifier}, Logger: p.config.Logger,
+			Peers: validatorPeers{p}, Verifier: signatureVerifier{p.config.Verifier}, Statistics: p.Statistics, Logger: p.config.Logger,
 		})
 	}
 	if p.next == nil || p.next.view != height.Current {

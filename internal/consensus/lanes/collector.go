@@ -125,7 +125,7 @@ func (c *collector) walkRange(now time.Duration, pending *demand, index int) eff
 			return c.requireBatches(now, pending, held, walk, named)
 		}
 		if !batch.isVerified {
-			c.verifier.requireBatch(batch)
+			c.verifier.requireBatch(held.ownership, batch)
 		}
 		walk.batches, walk.next.Sequence, walk.next.Hash = append(walk.batches, batch), batch.Sequence-1, batch.Previous
 		walk.isComplete = len(walk.batches) == int(named.Count)

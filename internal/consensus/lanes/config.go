@@ -45,10 +45,11 @@ type Config struct {
 	Key     votingkey.Key
 	Genesis protocol.Hash
 	// Nonce names the lanes of this Plane. It must differ from that of the key's earlier ones.
-	Nonce    uint32
-	Peers    Peers
-	Verifier Verifier
-	Logger   *slog.Logger
+	Nonce      uint32
+	Peers      Peers
+	Verifier   Verifier
+	Statistics *Statistics
+	Logger     *slog.Logger
 }
 
 func assertInvariant(holds bool, format string, arguments ...any) {

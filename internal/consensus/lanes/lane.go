@@ -21,7 +21,9 @@ type heldBatch struct {
 	isVerified, isQueued bool
 	invalidIndexes       []int
 	// isRequired means that a proposal waits for the verification.
-	isRequired   bool
+	isRequired bool
+	// rank orders the verifier's queue.
+	rank         int
 	wasRequested bool
 	arrivedAt    time.Duration
 	// awaitedRelays is set at the owner, and holds the relays that have not acknowledged the batch.
@@ -54,6 +56,8 @@ type lane struct {
 	settled, contiguous, highest uint32
 	// scanned is the last sequence that the repairer has checked for a gap.
 	scanned uint32
+	// verified is a sequence up to which the batches that arrived in order are verified.
+	verified uint32
 	// bySequence holds the first version of each unsettled batch.
 	bySequence map[uint32]*heldBatch
 	// retained holds the settled batches, for validators that lag.
@@ -139,11 +143,14 @@ func (l *lane) settleBatches(sequence uint32, expiresAt uint64) {
 	l.extendChain()
 }
 
-func (l *lane) dropExpired(commitCount uint64) {
+// dropExpired returns the size of the batches that were stored before.
+func (l *lane) dropExpired(commitCount uint64) (storedSize int) {
 	maps.DeleteFunc(l.retained, func(_ uint32, held *heldBatch) bool { return held.expiresAt <= commitCount })
 	maps.DeleteFunc(l.byHash, func(_ protocol.Hash, held *heldBatch) bool {
+		storedSize += held.size
 		return held.expiresAt != 0 && held.expiresAt <= commitCount
 	})
+	return storedSize
 }
 
 func (l *lane) isProposable() bool { return !l.ownership.isFaulty && l.contiguous > l.settled }

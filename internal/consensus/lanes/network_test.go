@@ -100,7 +100,7 @@ func (n *network) flushPlanes() {
 func newRegionalNetwork(t *testing.T) *network { return newNetwork(t, 12, listRegionNames(4, 4, 4)) }
 
 func (n *network) newPlane(index int, nonce uint32) *Plane {
-	plane := NewPlane(-resumptionDuration, Config{Key: n.keys[index], Nonce: nonce, Peers: n, Verifier: n, Logger: slog.New(slog.DiscardHandler)})
+	plane := NewPlane(-resumptionDuration, Config{Key: n.keys[index], Nonce: nonce, Peers: n, Verifier: n, Statistics: new(Statistics), Logger: slog.New(slog.DiscardHandler)})
 	plane.store.window = newWindow(testMinRate)
 	plane.BeginHeight(Height{Layouts: []*Layout{n.layout}, BlockInterval: time.Second})
 	return plane

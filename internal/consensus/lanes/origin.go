@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 )
 
@@ -57,7 +58,6 @@ type origin struct {
 	echoDelay time.Duration
 	// echoedByRegion outlasts a term, so that a busy origin keeps its credit at a hand-over.
 	echoedByRegion [MaxRegions]meter
-	resentCount    uint64
 }
 
 func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPriority bool) {
@@ -73,25 +73,28 @@ func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPrio
 	o.backlog.addEntry(added)
 }
 
-// recordEchoes notes which of this node's transactions batch holds. No owner can claim one that it omitted.
-func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) {
+// recordEchoes notes which of this node's transactions batch holds, and reports the longest wait. No owner can claim one that it omitted.
+func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) effect.List {
 	used := o.findRoute(held.ownership)
 	if used == nil || used.unechoedUnits == 0 {
-		return
+		return nil
 	}
-	units := 0
+	units, admittedAt := 0, now
 	for _, transaction := range batch.Transactions {
 		if echoed := o.pending[transaction.ID()]; echoed != nil && echoed.route == used && echoed.lane == nil {
 			echoed.lane, echoed.sequence, units = held, batch.Sequence, units+echoed.units
 			o.echoDelay += (now - echoed.forwardedAt - o.echoDelay) / echoDelayWeight
+			admittedAt = min(admittedAt, echoed.admittedAt)
 			o.backlog.removeEntry(echoed)
 		}
 	}
-	if units > 0 {
-		used.unechoedUnits, used.progressAt = used.unechoedUnits-units, now
-		o.echoedByRegion[held.ownership.getRegion()].add(now, creditPeriod, units)
-		o.backlog.drained.add(now, drainPeriod, units)
+	if units == 0 {
+		return nil
 	}
+	used.unechoedUnits, used.progressAt = used.unechoedUnits-units, now
+	o.echoedByRegion[held.ownership.getRegion()].add(now, creditPeriod, units)
+	o.backlog.drained.add(now, drainPeriod, units)
+	return effect.List{effect.Observe{Stage: effect.StageLaneEntry, Duration: now - admittedAt}}
 }
 
 func (o *origin) removeEntry(done *entry) {

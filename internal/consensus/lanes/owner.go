@@ -45,7 +45,7 @@ type owner struct {
 	timer   timer
 }
 
-// handleForward drops a message that does not fit, which its origin sends again.
+// handleForward drops a message that does not fit, which its origin sends again, and the transactions that have expired.
 func (o *owner) handleForward(now time.Duration, origin protocol.PublicKey, message wire.LaneForward) effect.List {
 	queue, units := o.queues[origin], flowcontrol.CountUnits(message.Transactions...)
 	if queue == nil {
@@ -59,13 +59,16 @@ func (o *owner) handleForward(now time.Duration, origin protocol.PublicKey, mess
 	if o.waitingUnits == 0 {
 		o.flushAt = AlignFlush(now, o.store.flushDeadline)
 	}
-	if queue.units == 0 {
+	previousUnits := queue.units
+	for index, transaction := range message.Transactions {
+		if transaction.ID().ExpiryMs() > o.store.window.getHeadTimeMs() {
+			queue.transactions = append(queue.transactions, sigverify.Hinted{Transaction: transaction, Hints: message.Hints[index]})
+			queue.units += flowcontrol.CountUnits(transaction)
+		}
+	}
+	if o.waitingUnits += queue.units - previousUnits; previousUnits == 0 && queue.units > 0 {
 		o.turns = append(o.turns, queue)
 	}
-	for index, transaction := range message.Transactions {
-		queue.transactions = append(queue.transactions, sigverify.Hinted{Transaction: transaction, Hints: message.Hints[index]})
-	}
-	queue.units, o.waitingUnits = queue.units+units, o.waitingUnits+units
 	return o.advance(now)
 }
 
@@ -85,7 +88,7 @@ func (o *owner) advance(now time.Duration) effect.List {
 	if o.isCutting || o.waitingUnits == 0 || o.countFreeUnits() <= 0 || o.sequence >= o.lane.settled+wire.MaxRangeLength/2 {
 		return nil
 	}
-	batchUnits, laneRate := o.store.window.getBatchUnits(), o.store.window.getLaneRate(o.lane.ownership.layout)
+	batchUnits, laneRate := o.store.window.getBatchUnits(), o.store.window.getLaneRate(o.lane.ownership.layout, o.pacer.getBoost())
 	dueAt := o.pacer.nextAt
 	if o.waitingUnits < batchUnits {
 		dueAt = max(dueAt, o.flushAt)
@@ -97,7 +100,7 @@ func (o *owner) advance(now time.Duration) effect.List {
 	overdueUnits := int(o.pacer.computeRate(laneRate) * min(now-o.pacer.cutAt, FlushInterval).Seconds())
 	list, origins, units := o.takeTurns(min(max(batchUnits, overdueUnits), maxBatchUnits))
 	o.pacer.recordBatch(now, units, laneRate, o.waitingUnits >= batchUnits)
-	return effect.List{o.cutBatch(list, origins, units)}
+	return effect.List{o.cutBatch(now, list, origins, units)}
 }
 
 // handleAcknowledgement counts one sample from each relay of a batch.
@@ -130,8 +133,9 @@ func (o *owner) publishBatch(now time.Duration, batch wire.Batch) effect.List {
 	}
 	o.sequence, o.hash = batch.Sequence, held.hash
 	o.lane.appendBatch(held)
-	o.origin.recordEchoes(now, o.lane, held)
-	return append(o.store.relayBatch(layout, held, sendqueue.PriorityOrigin), effect.Prefetch{Transactions: batch.Transactions})
+	o.store.config.Statistics.CutBatches.Add(1)
+	effects := append(o.store.relayBatch(layout, held, sendqueue.PriorityOrigin), o.origin.recordEchoes(now, o.lane, held)...)
+	return append(effects, effect.Prefetch{Transactions: batch.Transactions})
 }
 
 // takeTurns takes at least maxUnits if that many wait. Each origin gets one unit in each turn.
@@ -157,7 +161,7 @@ func (o *owner) takeTurns(maxUnits int) (list sigverify.HintedList, origins []*o
 
 // cutBatch verifies list before it signs, because an invalid signature would close the lane. One task runs at a time,
 // and a batch leaves only with the next sequence, so no two of one sequence do. Origins repeat what an unsigned one held.
-func (o *owner) cutBatch(list sigverify.HintedList, origins []*originQueue, units int) effect.Run {
+func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, origins []*originQueue, units int) effect.Run {
 	config := o.store.config
 	header := wire.BatchHeader{
 		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), FillsWindow: units >= o.countFreeUnits(),
@@ -190,7 +194,7 @@ func (o *owner) cutBatch(list sigverify.HintedList, origins []*originQueue, unit
 		case len(list) > 0:
 			effects = o.publishBatch(now, batch)
 		}
-		return append(effects, o.advance(now)...)
+		return append(append(effects, o.advance(now)...), effect.Observe{Stage: effect.StageBatchCutting, Duration: now - startedAt})
 	}}
 }
 

@@ -22,6 +22,8 @@ type ownership struct {
 	laneCount int
 	// unsettledUnits is the sum over its lanes, which share one window.
 	unsettledUnits int
+	// lastRank is that of its last batch in the verifier's queue.
+	lastRank int
 	// latest is its last batch since a block last freed its window, or nil.
 	latest *heldBatch
 	// isFaulty means that the owner equivocated or included an invalid signature. Its lanes are then only pulled, for proposals of others.

@@ -48,9 +48,9 @@ func (p *pacer) getDelay() time.Duration {
 
 func (p *pacer) getBoost() float64 { return math.Exp2(p.boostExponent) }
 
-// computeRate takes the lane's share of the committed rate in units a second.
+// computeRate takes the result of window.getLaneRate.
 func (p *pacer) computeRate(laneRate float64) float64 {
-	return laneRate * p.getBoost() * max(minPacingGain, pacingGain-float64(p.getDelay())/float64(pacingDelay))
+	return laneRate * max(minPacingGain, pacingGain-float64(p.getDelay())/float64(pacingDelay))
 }
 
 // recordBatch keeps up to one FlushInterval of unused time, so that a late timer does not lower the rate.

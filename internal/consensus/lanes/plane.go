@@ -251,7 +251,7 @@ func (p *Plane) IsObsolete(position wire.Position, hasHead bool) bool {
 
 // VerifyNow starts the verification of the waiting batches without the usual delay.
 func (p *Plane) VerifyNow(now time.Duration) effect.List {
-	p.verifier.isUrgent = len(p.verifier.queue) > 0
+	p.verifier.dueAt = 0
 	return p.verifier.advance(now)
 }
 

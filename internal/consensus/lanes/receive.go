@@ -35,7 +35,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	case !owned.isFaulty && p.store.admitLane(target) && p.store.hasCapacity(target, held):
 		effects = p.appendBatch(now, target, held)
 		if sender == owned.getKey() {
-			effects.Send(wire.BatchAcknowledgement{Position: batch.Position, BacklogMs: p.verifier.computeBacklogMs(now)}, sender)
+			effects.Send(wire.BatchAcknowledgement{Position: batch.Position, BacklogMs: computeBacklogMs(now, target)}, sender)
 		}
 	case isRequired:
 		p.collector.excessSizes[filled.demand.source] += held.size
@@ -46,7 +46,12 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	if filled != nil {
 		effects.Add(p.repairer.removeGap(now, filled)...)
 	}
-	p.repairer.recordBatch(held.wasRequested)
+	if p.repairer.recordBatch(held.wasRequested); held.wasRequested {
+		p.config.Statistics.PulledBatches.Add(1)
+		effects.Add(effect.Observe{Stage: effect.StageBatchRepair, Duration: now - filled.openedAt})
+	} else {
+		p.config.Statistics.PushedBatches.Add(1)
+	}
 	effects.Add(p.collector.handleBatch(now, held)...)
 	return append(effects, p.verifier.advance(now)...)
 }
@@ -57,6 +62,7 @@ func (p *Plane) isDuplicate(held *heldBatch) bool {
 	if target == nil || target.byHash[held.hash] == nil {
 		return false
 	}
+	p.config.Statistics.DuplicateBatches.Add(1)
 	if first := target.byHash[held.hash]; first.wasRequested {
 		first.wasRequested = false
 		p.repairer.recordDuplicate()
@@ -71,7 +77,7 @@ func (p *Plane) appendBatch(now time.Duration, target *lane, held *heldBatch) (e
 		effects = p.store.relayBatch(target.ownership.layout, held, sendqueue.PriorityRelay)
 	}
 	target.appendBatch(held)
-	p.origin.recordEchoes(now, target, held)
-	p.verifier.addBatch(held)
+	effects.Add(p.origin.recordEchoes(now, target, held)...)
+	p.verifier.addBatch(target.ownership, held)
 	return append(effects, p.repairer.scanLane(now, target)...)
 }

@@ -36,8 +36,8 @@ const (
 // gap is a batch that is known to exist and has not arrived.
 type gap struct {
 	wire.BatchRequest
-	lane  *lane
-	dueAt time.Duration
+	lane            *lane
+	openedAt, dueAt time.Duration
 	// demand is the proposal that names the batch, or nil.
 	demand *demand
 	// reporter, unless it is zero, has reported a tip beyond the batch.
@@ -78,7 +78,7 @@ func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
 func (r *repairer) openGap(now time.Duration, held *lane, request wire.BatchRequest) *gap {
 	missing := r.findGap(request.Position, request.Hash)
 	if missing == nil {
-		missing = &gap{BatchRequest: request, lane: held, dueAt: now + r.delay}
+		missing = &gap{BatchRequest: request, lane: held, openedAt: now, dueAt: now + r.delay}
 		r.gaps = append(r.gaps, missing)
 	}
 	missing.Hash = cmp.Or(missing.Hash, request.Hash)

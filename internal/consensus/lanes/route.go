@@ -93,7 +93,7 @@ func (o *origin) requeueEntries(used *route, isSelected func(*entry) bool) bool 
 			queue = queueEscalated
 		}
 		sent.route, sent.lane, o.queues[queue] = nil, nil, append(o.queues[queue], sent)
-		o.resentCount++
+		o.store.config.Statistics.ResentTransactions.Add(1)
 		return true
 	})
 	assertInvariant(used.unechoedUnits >= 0, "route to %v has %d unechoed units", used.ownership.ownershipID, used.unechoedUnits)
@@ -112,6 +112,7 @@ func (o *origin) abandonEntries(now time.Duration, used *route, isFailed func(*e
 	if hasFailed {
 		used.suspendedUntil = now + suspensionDuration
 		o.backlog.recordFault(now)
+		o.store.config.Statistics.AbandonedOwners.Add(1)
 	}
 }
 
@@ -195,6 +196,7 @@ func (o *origin) findProposerRoute(now time.Duration) (first *route) {
 // failed to commit, and all if no assigned lane is usable, so inclusion depends on no owner.
 func (o *origin) flush(now time.Duration) (effects effect.List) {
 	o.checkRoutes(now)
+	o.store.config.Statistics.BacklogUnits.Store(int64(o.backlog.units))
 	if !slices.ContainsFunc(o.queues[:], func(queue []*entry) bool { return len(queue) > 0 }) {
 		return nil
 	}

@@ -79,7 +79,7 @@ func startRange(held *lane, earlier wire.Ranges) wire.Range {
 	return start
 }
 
-// selectRanges takes a batch from each lane in turn, until none is left or the block is full. It takes little
+// selectRanges takes a batch from the lane that has supplied the least, until none is left or the block is full. It takes little
 // that this node has yet to verify, so that a proposer with a backlog closes its block in time.
 func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize int) (ranges wire.Ranges, units int) {
 	lanes, earlier := s.listProposable(), slices.Concat(limits.Parent, limits.Prefix)
@@ -91,25 +91,29 @@ func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize 
 		}
 	}
 	freeUnits, freeSize := min(limits.MaxUnits, protocol.MaxBlockTransactions)-prefixUnits, protocol.MaxPayloadSize-prefixSize
-	freeUnverifiedUnits := int(2 * s.store.window.rate * taskPeriod.Seconds())
-	for hasGrown := true; hasGrown; {
-		hasGrown = false
-		for index, held := range lanes {
-			named := &ranges[index]
-			if named.Sequence >= lastSequences[index] {
-				continue
+	laneUnverifiedUnits, maxUnverifiedUnits := make([]int, len(lanes)), int(2*s.store.window.rate*taskPeriod.Seconds())/max(1, len(lanes))
+	for laneUnits := make([]int, len(lanes)); ; {
+		index := -1
+		for candidate := range lanes {
+			if ranges[candidate].Sequence < lastSequences[candidate] && (index < 0 || laneUnits[candidate] < laneUnits[index]) {
+				index = candidate
 			}
-			next := held.bySequence[named.Sequence+1]
-			assertInvariant(next != nil, "lane %v lacks batch %d, below its contiguous tip %d", held.id, named.Sequence+1, held.contiguous)
-			// The first batch of a block may exceed MaxUnits, so that no lane is blocked by a large one.
-			isFirst := prefixUnits+units == 0
-			if (units+next.units > freeUnits && !isFirst) || next.size > freeSize || (!next.isVerified && freeUnverifiedUnits <= 0) {
-				continue
-			}
-			named.Sequence, named.Count, named.Tip = next.Sequence, named.Count+1, next.hash
-			if units, freeSize, hasGrown = units+next.units, freeSize-next.size, true; !next.isVerified {
-				freeUnverifiedUnits -= next.units
-			}
+		}
+		if index < 0 {
+			break
+		}
+		held, named := lanes[index], &ranges[index]
+		next := held.bySequence[named.Sequence+1]
+		assertInvariant(next != nil, "lane %v lacks batch %d, below its contiguous tip %d", held.id, named.Sequence+1, held.contiguous)
+		// The first batch of a block may exceed MaxUnits, so that no lane is blocked by a large one.
+		isFirst := prefixUnits+units == 0
+		if (units+next.units > freeUnits && !isFirst) || next.size > freeSize || (!next.isVerified && laneUnverifiedUnits[index] >= maxUnverifiedUnits) {
+			lastSequences[index] = named.Sequence
+			continue
+		}
+		named.Sequence, named.Count, named.Tip = next.Sequence, named.Count+1, next.hash
+		if units, freeSize, laneUnits[index] = units+next.units, freeSize-next.size, laneUnits[index]+next.units; !next.isVerified {
+			laneUnverifiedUnits[index] += next.units
 		}
 	}
 	return slices.DeleteFunc(ranges, func(named wire.Range) bool { return named.Count == 0 }), units

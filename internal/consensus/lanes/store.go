@@ -128,6 +128,7 @@ func (s *store) adoptSettled(held *lane, header *wire.BatchHeader) {
 func (s *store) closeLanes(owned *ownership, reason string, evidence ...*heldBatch) {
 	if !owned.isFaulty {
 		owned.isFaulty, owned.evidence = true, evidence
+		s.config.Statistics.FaultyOwners.Add(1)
 		s.config.Logger.Warn("closed the lane of a faulty owner", "owner", owned.getKey(), "term", owned.term, "reason", reason)
 	}
 }
@@ -159,9 +160,11 @@ func (s *store) finishHeight(now time.Duration, block Commit) {
 		s.resumedAt = now
 		s.inferRanges(block.Transactions)
 	}
+	storedSize := 0
 	for _, held := range s.lanes {
-		held.dropExpired(s.commitCount)
+		storedSize += held.dropExpired(s.commitCount)
 	}
+	s.config.Statistics.StoredBytes.Store(int64(storedSize))
 	s.dropLanes(func(held *lane) bool { return !held.isAdmitted && len(held.byHash) == 0 })
 	maps.DeleteFunc(s.proposerUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
 }

@@ -1,7 +1,9 @@
 package lanes
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -19,51 +21,66 @@ const (
 	taskPeriod = 50 * time.Millisecond
 )
 
-// verifier checks the signatures of the transactions in batches, one task at a time and in order of arrival.
+// verifier checks the signatures of the transactions in batches, one task at a time. The batches of proposals
+// come first. The owners share the rest of the time equally, so that one that floods delays only its own lane.
 type verifier struct {
-	store       *store
-	queue       []*heldBatch
-	queuedUnits int
-	isRunning   bool
-	// isUrgent means that a proposal waits for a batch of the queue.
-	isUrgent bool
-	// oldestAt is when the first batch of the running task arrived.
-	oldestAt time.Duration
-	timer    timer
+	store *store
+	// queue is in order of rank, which counts an owner's units from the servedRank at which it became busy.
+	queue                   []*heldBatch
+	queuedUnits, servedRank int
+	isRunning               bool
+	// dueAt is when the queue has waited long enough, or zero if a proposal waits for it.
+	dueAt time.Duration
+	timer timer
 }
 
-func (v *verifier) addBatch(held *heldBatch) {
-	if !held.isVerified && !held.isQueued {
-		held.isQueued, v.queue, v.queuedUnits = true, append(v.queue, held), v.queuedUnits+held.units
+func (v *verifier) addBatch(owned *ownership, held *heldBatch) {
+	if held.isVerified || held.isQueued {
+		return
 	}
+	if len(v.queue) == 0 {
+		v.dueAt = held.arrivedAt + verificationDelay
+	}
+	owned.lastRank = max(owned.lastRank, v.servedRank) + held.units
+	held.isQueued, held.rank, v.queuedUnits = true, owned.lastRank, v.queuedUnits+held.units
+	index, _ := slices.BinarySearchFunc(v.queue, held.rank, func(other *heldBatch, rank int) int { return cmp.Compare(other.rank, rank) })
+	v.queue = slices.Insert(v.queue, index, held)
 }
 
 // requireBatch queues held for a proposal, also if it has been skipped.
-func (v *verifier) requireBatch(held *heldBatch) {
-	held.isRequired, v.isUrgent = true, true
-	v.addBatch(held)
+func (v *verifier) requireBatch(owned *ownership, held *heldBatch) {
+	v.addBatch(owned, held)
+	held.isRequired, v.dueAt = true, 0
 }
 
-// computeBacklogMs returns how much longer than verificationDelay the oldest unverified batch has waited.
-func (v *verifier) computeBacklogMs(now time.Duration) uint16 {
-	if !v.isRunning {
-		return 0
+// computeBacklogMs returns how much longer than verificationDelay the first unverified batch of held has waited.
+func computeBacklogMs(now time.Duration, held *lane) uint16 {
+	for held.verified = max(held.verified, held.settled); held.verified < held.highest; held.verified++ {
+		if next := held.bySequence[held.verified+1]; next != nil && !next.isVerified {
+			return uint16(min(math.MaxUint16, max(0, now-next.arrivedAt-verificationDelay).Milliseconds()))
+		}
 	}
-	return uint16(min(math.MaxUint16, max(0, now-v.oldestAt-verificationDelay).Milliseconds()))
+	return 0
 }
 
 // takeBatches skips those that no longer matter, which lets a slow node catch up.
 func (v *verifier) takeBatches() (taken []*heldBatch, units int) {
 	maxUnits := max(2*verificationUnits, int(v.store.window.rate*taskPeriod.Seconds()))
-	for len(v.queue) > 0 && units < maxUnits {
-		next := v.queue[0]
-		v.queue[0], v.queue, v.queuedUnits = nil, v.queue[1:], v.queuedUnits-next.units
+	// A proposal does not wait for the verification of later batches.
+	isAwaited := slices.ContainsFunc(v.queue, func(queued *heldBatch) bool { return queued.isRequired })
+	v.queue = slices.DeleteFunc(v.queue, func(next *heldBatch) bool {
+		if units >= maxUnits || isAwaited != next.isRequired {
+			return false
+		}
 		held := v.store.laneByID[next.Lane]
 		if next.isQueued = next.isRequired || (held != nil && !held.ownership.isFaulty && next.Sequence > held.settled); next.isQueued {
 			taken, units = append(taken, next), units+next.units
 		}
-	}
-	v.isUrgent = v.isUrgent && len(v.queue) > 0
+		if v.queuedUnits -= next.units; !isAwaited {
+			v.servedRank = next.rank
+		}
+		return true
+	})
 	return taken, units
 }
 
@@ -78,8 +95,8 @@ func (v *verifier) advance(now time.Duration) effect.List {
 	if v.isRunning || len(v.queue) == 0 {
 		return nil
 	}
-	if dueAt := v.queue[0].arrivedAt + verificationDelay; now < dueAt && !v.isUrgent && v.queuedUnits < verificationUnits {
-		return v.timer.schedule(dueAt)
+	if now < v.dueAt && v.queuedUnits < verificationUnits {
+		return v.timer.schedule(v.dueAt)
 	}
 	taken, units := v.takeBatches()
 	if len(taken) == 0 {
@@ -89,7 +106,7 @@ func (v *verifier) advance(now time.Duration) effect.List {
 	for _, held := range taken {
 		transactions, hints = append(transactions, held.Transactions...), append(hints, held.Hints...)
 	}
-	v.isRunning, v.oldestAt = true, taken[0].arrivedAt
+	v.isRunning = true
 	var invalidIndexes []int
 	return effect.List{effect.Prefetch{Transactions: transactions}, effect.Run{Name: "verify batches", Transactions: transactions, Work: func() error {
 		invalidIndexes = v.store.config.Verifier.FindInvalid(transactions, hints)

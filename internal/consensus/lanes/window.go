@@ -62,8 +62,19 @@ func (w *window) recordBlock(timeMs uint64, units int) {
 
 func (w *window) getDuration() time.Duration { return w.blockInterval + windowSlack }
 
-// getLaneRate returns one lane's share of the committed rate.
-func (w *window) getLaneRate(layout *Layout) float64 { return w.rate / float64(len(layout.regions)) }
+// getHeadTimeMs returns zero before the first commit.
+func (w *window) getHeadTimeMs() uint64 {
+	if len(w.blocks) == 0 {
+		return 0
+	}
+	return w.blocks[len(w.blocks)-1].timeMs
+}
+
+// getLaneRate returns one lane's share of the committed rate times boost, in units a second. At pacingGain times that, no
+// window fills before the cutoff, so an origin's flood cannot keep the later transactions of the others out of a block.
+func (w *window) getLaneRate(layout *Layout, boost float64) float64 {
+	return min(boost*w.rate, float64(w.blockLimit)/w.blockInterval.Seconds()/pacingGain) / float64(len(layout.regions))
+}
 
 // getSendLimit returns the unsettled units from which on an owner with boost cuts no batch. All lanes together
 // hold little more than a block can take, so that a batch commits soon and the excess waits at the origins.

@@ -43,8 +43,8 @@ func (r *Recorder) DescribeHeight(now time.Duration, height uint64) (*nerovav1.G
 			named = append(named, uint32(described.Proposer))
 		}
 	}
-	for index, duration := range record.work {
-		if duration > 0 {
+	for index, microseconds := range record.workUs {
+		if duration := time.Duration(microseconds) * time.Microsecond; duration > 0 {
 			response.Work = append(response.Work, &nerovav1.TimelineWork{Name: string(workStages[index]), DurationMs: convertToMilliseconds(duration)})
 		}
 	}

@@ -18,10 +18,10 @@ const (
 	validatorSize = 512
 )
 
-// workStages are the observed stages that occupy a core or the disk.
+// workStages are the observed stages that occupy a core or the disk, and the waits for missing batches.
 var workStages = [...]effect.Stage{
 	effect.StageSignatures, effect.StagePrefetch, effect.StageEarlyExecution, effect.StageExecution, effect.StageHashing,
-	effect.StageVoteSync, effect.StageBlockSync,
+	effect.StageVoteSync, effect.StageBlockSync, effect.StageBatchCutting, effect.StageBatchRepair,
 }
 
 type heightRecord struct {
@@ -35,7 +35,7 @@ type heightRecord struct {
 	startedAtMs            float64
 	// rounds is in increasing order.
 	rounds []*roundRecord
-	work   [len(workStages)]time.Duration
+	workUs [len(workStages)]uint32
 }
 
 func (h *heightRecord) searchRound(number uint32) (index int, found bool) {

@@ -135,7 +135,7 @@ func (r *Recorder) RecordWork(stage effect.Stage, duration time.Duration) {
 	if index := slices.Index(workStages[:], stage); index >= 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.getCurrent().work[index] += duration
+		r.getCurrent().workUs[index] += uint32(duration.Microseconds())
 	}
 }
 

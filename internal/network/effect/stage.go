@@ -19,7 +19,13 @@ const (
 	StageProposalDelivery Stage = "proposal_delivery"
 	// StageDissemination runs from the proposal until its payload is decoded and verified.
 	StageDissemination Stage = "dissemination"
-	// StageSignatures and StagePrefetch are measured per segment.
+	// StageLaneEntry runs from the admission of a transaction until its node sees it in a batch. Each batch reports its oldest one.
+	StageLaneEntry Stage = "lane_entry"
+	// StageBatchCutting is the verification, packing and signing of one batch by its owner.
+	StageBatchCutting Stage = "batch_cutting"
+	// StageBatchRepair runs from the discovery of a missing batch until a request has supplied it.
+	StageBatchRepair Stage = "batch_repair"
+	// StageSignatures and StagePrefetch are measured per group of segments or batches.
 	StageSignatures Stage = "signatures"
 	StagePrefetch   Stage = "prefetch"
 	// StageEarlyExecution is the execution and hashing of segments before their block is complete.
