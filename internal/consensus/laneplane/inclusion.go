@@ -33,6 +33,9 @@ type tipsReport struct {
 	// proposer, unless it is nil, is that of round 0, and got the tips that this node had at sentAt.
 	proposer *peers.Peer
 	sentAt   time.Duration
+	// eligibleSamples holds those of sampleCount reported transactions that its block could have held.
+	isSampled       bool
+	eligibleSamples []protocol.TransactionID
 }
 
 // reportTips tells the proposer of round 0 what it must include, and that of a later round what it can.
@@ -65,36 +68,50 @@ func (p *Plane) reportTips(now time.Duration, conditions dissemination.SendingCo
 	return effects
 }
 
+func (p *Plane) getGuaranteedUnits() int { return p.blockLimit.getUnits() / guaranteeDivisor }
+
+// sampleOverdue finds out, for a proposal that is smaller than what this node has reported, which part of that
+// it could have held. A faulty owner can fill its lane with transactions that a correct proposer must exclude.
+func (p *Plane) sampleOverdue(header protocol.Header) effect.List {
+	report, parent, count := &p.current.report, p.Parent, int(header.TransactionCount)
+	if report.isSampled || header.ProposerIndex >= uint16(p.Current.Len()) || report.proposer != p.Current.At(int(header.ProposerIndex)) {
+		return nil
+	}
+	if report.isSampled = true; count >= p.getGuaranteedUnits() {
+		return nil
+	}
+	overdue := slices.Concat(p.core.ListOverdue(report.sentAt)...)
+	if len(overdue) <= count {
+		return nil
+	}
+	random, samples := rand.New(rand.NewPCG(p.nonce, header.Height)), make(protocol.Transactions, sampleCount)
+	for index := range samples {
+		samples[index] = overdue[random.IntN(len(overdue))]
+	}
+	var positions []int
+	return effect.List{effect.Run{Name: "sample omissions", Work: func() (err error) {
+		positions, err = p.config.Chain.FindEligible(parent, header.TimeMs, samples)
+		return err
+	}, Done: func(time.Duration) effect.List {
+		for _, position := range positions {
+			report.eligibleSamples = append(report.eligibleSamples, samples[position].ID())
+		}
+		return nil
+	}}}
+}
+
 // measureInclusion judges the committed block of units by the batches that this node had reported to its proposer in
 // time. Every validator holds them, so a majority can report an omission wherever the transactions entered the network.
 func (p *Plane) measureInclusion(block dissemination.CommittedBlock, units int) dissemination.Inclusion {
-	inclusion := dissemination.Inclusion{IncludedCount: units, GuaranteedCount: p.blockLimit.getUnits() / guaranteeDivisor}
-	report, proposerIndex := p.current.report, block.Head.Header.ProposerIndex
-	if units >= inclusion.GuaranteedCount || proposerIndex == protocol.NoProposer || report.proposer != p.Current.At(int(proposerIndex)) ||
-		report.sentAt+minReportLead > block.InclusionDeadline {
+	inclusion, report := dissemination.Inclusion{IncludedCount: units, GuaranteedCount: p.getGuaranteedUnits()}, p.current.report
+	if len(report.eligibleSamples) == 0 || report.sentAt+minReportLead > block.InclusionDeadline {
 		return inclusion
 	}
-	overdue := slices.Concat(p.core.ListOverdue(report.sentAt)...)
-	if overdueUnits := flowcontrol.CountUnits(overdue...); overdueUnits > units {
-		inclusion.OmittedCount = min(overdueUnits-units, overdueUnits*p.countOmittedSamples(block, overdue)/sampleCount)
-	}
+	omitted := slices.DeleteFunc(report.eligibleSamples, func(id protocol.TransactionID) bool {
+		return slices.ContainsFunc(block.Transactions, func(included *protocol.Transaction) bool { return included.ID() == id })
+	})
+	// Lanes that have been closed since the sampling no longer count.
+	overdueUnits := flowcontrol.CountUnits(slices.Concat(p.core.ListOverdue(report.sentAt)...)...)
+	inclusion.OmittedCount = max(0, min(overdueUnits-units, overdueUnits*len(omitted)/sampleCount))
 	return inclusion
-}
-
-// countOmittedSamples returns how many of sampleCount random ones of overdue the block could have held, but does not. A faulty
-// owner can fill its lane with transactions that a correct proposer must exclude. Only a small block causes these lookups.
-func (p *Plane) countOmittedSamples(block dissemination.CommittedBlock, overdue protocol.Transactions) int {
-	random, timeMs := rand.New(rand.NewPCG(p.nonce, p.Current.Height())), block.Head.Header.TimeMs
-	var samples protocol.Transactions
-	for range sampleCount {
-		if sample := overdue[random.IntN(len(overdue))]; p.config.Chain.CanInclude(p.Parent, timeMs, sample) {
-			samples = append(samples, sample)
-		}
-	}
-	// The next read of the block log meets the same error, and stops the node.
-	omitted, err := p.config.Chain.FindEligible(block.Head, timeMs, samples)
-	if err != nil {
-		return 0
-	}
-	return len(omitted)
 }

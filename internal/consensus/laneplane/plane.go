@@ -181,11 +181,11 @@ func (p *Plane) PullPayload(now time.Duration, demand dissemination.Demand) (has
 	ranges, source := demand.Contents.Ranges, lanes.Source{Proposer: p.Current.At(int(demand.ProposerIndex)).Key()}
 	if proposal := demand.Proposal; proposal != nil {
 		if source.IsCopy = proposal.IsCopy; !proposal.IsCopy {
-			p.current.rangesByBlock[proposal.Vote.BlockHash] = ranges
+			p.current.rangesByBlock[proposal.Vote.BlockHash], effects = ranges, p.sampleOverdue(proposal.Header)
 		}
 	}
 	p.current.hasNamedRanges = p.current.hasNamedRanges || len(ranges) > 0
-	effects = p.core.RequireRanges(now, source, ranges)
+	effects.Add(p.core.RequireRanges(now, source, ranges)...)
 	return p.core.CountReady(ranges, false) == len(ranges), effects
 }
 
