@@ -5,6 +5,8 @@ global:
 
 rule_files:
   - alerts.yml
+  # For a validator with a remote signer:
+  # - signer_alerts.yml
 
 scrape_configs:
   - job_name: nerova
@@ -15,3 +17,7 @@ scrape_configs:
     # For a node with api.tls_certificate:
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/nerova.crt}
+  # For a remote signer:
+  # - job_name: nerova-signer
+  #   static_configs:
+  #     - targets: ["127.0.0.1:7403"]

@@ -48,24 +48,34 @@ type member struct {
 func foundConsortium(tb testing.TB, validatorCount, number int, editGenesis ...func(*genesis.Document)) (*consortium, []*member) {
 	tb.Helper()
 	c := &consortium{tb: tb, directory: prepareDirectory(tb)}
-	c.genesis = genesis.New(genesis.DevnetName, uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[number-1])
-	c.genesis.Parameters.BlockIntervalMs, c.genesis.Parameters.ActivationDelay = fastBlockIntervalMs, fastActivationDelay
 	validators := make([]*member, validatorCount)
 	for index := range validators {
-		validator := c.createMember(fmt.Sprintf("founder-%d", index), fmt.Sprintf("operator-%d", index))
+		validators[index] = c.createMember(fmt.Sprintf("founder-%d", index), fmt.Sprintf("operator-%d", index))
+	}
+	c.createGenesis(validators, number, editGenesis...)
+	startMembers(validators, number)
+	return c, validators
+}
+
+func (c *consortium) createGenesis(validators []*member, version int, editGenesis ...func(*genesis.Document)) {
+	c.genesis = genesis.New(genesis.DevnetName, uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[version-1])
+	c.genesis.Parameters.BlockIntervalMs, c.genesis.Parameters.ActivationDelay = fastBlockIntervalMs, fastActivationDelay
+	for _, validator := range validators {
 		c.genesis.AddValidator(validator.PublicKey, 1, validator.Operator, validator.PeerAddress)
-		validators[index] = validator
 	}
 	for _, edit := range editGenesis {
 		edit(c.genesis)
 	}
 	c.assembleGenesis()
+}
+
+// startMembers installs the genesis, and waits until validators vote on release number.
+func startMembers(validators []*member, number int) {
 	for _, validator := range validators {
 		validator.installGenesis()
 		validator.start(number)
 	}
 	waitUntilCurrent("voting", validators...)
-	return c, validators
 }
 
 func (c *consortium) getGenesisDirectory() string { return filepath.Join(c.directory, "genesis") }

@@ -73,7 +73,9 @@ func NewClient(credential Credential, genesis protocol.Hash) (*Client, error) {
 
 // Execute implements signer.Service. After a refusal, the reply still holds the State.
 func (c *Client) Execute(request signer.Request) (signer.Reply, error) {
-	reply, err := sendRequest[signer.Reply](c, c.recordTransport, callExecute, request)
+	result, err := sendRequest[executeResult](c, c.recordTransport, callExecute, executeArgument{request, (*binaryLock)(request.Lock)})
+	reply := signer.Reply{Signatures: result.Signatures, State: result.State}
+	reply.State.Lock = (*protocol.Certificate)(result.Lock)
 	if err == nil && len(reply.Signatures) != len(request.Ballots) {
 		err = c.newUnavailableError(fmt.Errorf("the reply has %d signatures for %d ballots", len(reply.Signatures), len(request.Ballots)))
 	}

@@ -27,7 +27,7 @@ const (
 
 // fixture is a signer's home on the real file system, with a Unix socket.
 type fixture struct {
-	t        *testing.T
+	t        testing.TB
 	key      *protocol.PrivateKey
 	document *genesis.Document
 	home     string
@@ -35,7 +35,7 @@ type fixture struct {
 	stop     func()
 }
 
-func newFixture(t *testing.T, isKeyUnused bool) *fixture {
+func newFixture(t testing.TB, isKeyUnused bool) *fixture {
 	t.Helper()
 	// The name of a test's own directory can exceed a socket address.
 	directory, err := os.MkdirTemp("", "signer")
@@ -81,7 +81,7 @@ func (f *fixture) newClient(credential Credential) *Client {
 	return client
 }
 
-func readState(t *testing.T, service signer.Service) signer.State {
+func readState(t testing.TB, service signer.Service) signer.State {
 	t.Helper()
 	reply, err := service.Execute(signer.Request{})
 	require.NoError(t, err)
@@ -89,7 +89,7 @@ func readState(t *testing.T, service signer.Service) signer.State {
 }
 
 // acquireEpoch returns a request that the process may fill with ballots or a fence.
-func acquireEpoch(t *testing.T, service signer.Service, processID uint64) signer.Request {
+func acquireEpoch(t testing.TB, service signer.Service, processID uint64) signer.Request {
 	t.Helper()
 	state := readState(t, service)
 	request := signer.Request{Sender: signer.Process{ID: processID}, Nonce: state.Nonce, Grant: &signer.Grant{Epoch: state.Epoch}}

@@ -1,6 +1,7 @@
 package remotesigner
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 
@@ -19,7 +20,7 @@ const (
 	callImport    = "import"
 	callRevoke    = "revoke"
 
-	// maxMessageSize is five times a request with a lock of 1,000 validators.
+	// maxMessageSize is ten times a request with a lock of 1,000 validators.
 	maxMessageSize = 1 << 20
 	maxBallotCount = 4
 )
@@ -33,6 +34,36 @@ type replyEnvelope[Result any] struct {
 	Result Result
 	// Code is empty after a success. Otherwise Message describes the error.
 	Code, Message string `json:",omitempty"`
+}
+
+// binaryLock has the ledger's encoding in JSON. As objects, the signatures of 150 validators cost a precommit 3 ms.
+type binaryLock protocol.Certificate
+
+// MarshalText implements encoding.TextMarshaler.
+func (l *binaryLock) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, codec.Encode(protocol.Certificate(*l))), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *binaryLock) UnmarshalText(text []byte) error {
+	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err == nil {
+		*(*protocol.Certificate)(l), err = codec.Decode(encoded, protocol.ReadCertificate)
+	}
+	return err
+}
+
+// executeArgument is a signer.Request, whose own Lock is hidden.
+type executeArgument struct {
+	signer.Request
+	Lock *binaryLock
+}
+
+// executeResult is a signer.Reply, whose own Lock is hidden.
+type executeResult struct {
+	Signatures []protocol.Signature
+	signer.State
+	Lock *binaryLock
 }
 
 // ErrRefused is any refusal without a more specific error.
@@ -77,7 +108,7 @@ func (e remoteError) Error() string { return e.message }
 func (e remoteError) Unwrap() error { return e.cause }
 
 // validateRequest rejects what JSON can express and the record's format cannot.
-func validateRequest(request signer.Request) (err error) {
+func validateRequest(request signer.Request) error {
 	if len(request.Ballots) > maxBallotCount {
 		return fmt.Errorf("the request has %d ballots, maximum is %d", len(request.Ballots), maxBallotCount)
 	}
@@ -89,8 +120,5 @@ func validateRequest(request signer.Request) (err error) {
 			return fmt.Errorf("ballot: %w", err)
 		}
 	}
-	if request.Lock != nil {
-		_, err = codec.Decode(codec.Encode(*request.Lock), protocol.ReadCertificate)
-	}
-	return err
+	return nil
 }

@@ -46,7 +46,11 @@ func (s *server) findNode(state *tls.ConnectionState) (Node, error) {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	registerCall(s, mux, callExecute, s.executeRequest)
+	registerCall(s, mux, callExecute, func(node Node, argument executeArgument) (executeResult, error) {
+		argument.Request.Lock = (*protocol.Certificate)(argument.Lock)
+		reply, err := s.executeRequest(node, argument.Request)
+		return executeResult{reply.Signatures, reply.State, (*binaryLock)(reply.State.Lock)}, err
+	})
 	registerCall(s, mux, callStatement, s.signStatement)
 	registerCall(s, mux, callHandshake, s.signHandshake)
 	registerCall(s, mux, callImport, s.importRecord)

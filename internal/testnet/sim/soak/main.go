@@ -28,6 +28,7 @@ var (
 	validatorCount   = flag.Int("validators", 0, "validator count; 0 lets each seed choose 4 to 31")
 	workerCount      = flag.Int("workers", runtime.GOMAXPROCS(0), "number of concurrent schedules")
 	timeLimit        = flag.Duration("time-limit", 0, "time after which unfinished schedules are discarded; 0 is unlimited")
+	hasRemoteKeys    = flag.Bool("remote-keys", false, "sign statements off the event loop, as with a remote signer")
 	relaysFirstRound = flag.Bool("relays", false, "send the votes of round 0 through collectors, as sets with short blocks do")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
 	failsFast        = flag.Bool("fail-fast", false, "stop at the first violation")
@@ -98,7 +99,7 @@ func startWorkers(ctx context.Context) <-chan sim.Result {
 	var workers sync.WaitGroup
 	for range *workerCount {
 		workers.Go(func() {
-			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, RelaysFirstRound: *relaysFirstRound, TracesMessages: *tracesMessages}
+			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, RelaysFirstRound: *relaysFirstRound, HasRemoteKeys: *hasRemoteKeys, TracesMessages: *tracesMessages}
 			if *isTraced || *tracesMessages {
 				options.Trace = os.Stderr
 			}
