@@ -160,7 +160,7 @@ func (c *Chain) advanceHead(executed *Executed, update *state.Update, head *Head
 	}
 	c.retained = retainedUpdates{}
 	executed.uncommitted.Store(nil)
-	if latest := c.latestPrefix.Load(); latest != nil && latest.parent.Hash != head.Hash {
+	if latest := c.latestPrefix.Load(); latest != nil && (latest.parent.Hash != head.Hash || !latest.isStagedOn(update)) {
 		c.latestPrefix.Store(nil)
 	}
 	c.setHead(head)

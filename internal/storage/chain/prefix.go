@@ -80,6 +80,14 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 	return len(next.transactions)
 }
 
+// isStagedOn reports whether p began on update, the one that commits its parent. A block that is executed twice has two.
+func (p *prefix) isStagedOn(update *state.Update) bool {
+	if p.previous != nil {
+		return p.previous.isStagedOn(update)
+	}
+	return p.parent.uncommitted != nil && p.parent.uncommitted.update == update
+}
+
 // getUpdateSize returns the updateSize of the last executed part. p may be nil.
 func (p *prefix) getUpdateSize() int64 {
 	if p == nil {

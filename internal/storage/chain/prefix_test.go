@@ -112,6 +112,16 @@ func TestExecutionContinuesOnAParentThatCommitsLater(t *testing.T) {
 	f.commitExecuted(child)
 }
 
+func TestExecutionOnAnotherCopyOfTheParentIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(600, 300)
+	block := f.buildBlock(transfers[0])
+	first, second := f.validateBlock(block), f.validateBlock(block)
+	require.Equal(t, 1, f.ExecuteAhead(first.NewPendingHead(), block.Header.TimeMs+1, transfers[1:], true))
+	f.commitExecuted(second)
+	f.commitExecuted(f.validateBlock(f.buildBlock(transfers[1])))
+}
+
 func TestExecutionOnAParentThatLosesIsDiscarded(t *testing.T) {
 	f := newFixture(t)
 	transfers := f.signTransfers(900, 1, 300)
