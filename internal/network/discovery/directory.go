@@ -59,6 +59,8 @@ type Config struct {
 	Path    string
 	Network Network
 	Logger  *slog.Logger
+	// IsStandby applies until SetStandby.
+	IsStandby bool
 }
 
 // Directory maintains the transport's peer list. It is safe for concurrent use.
@@ -85,6 +87,7 @@ type Directory struct {
 	tickCount       int
 	isPeerListStale bool
 	isBookUnsaved   bool
+	isStandby       bool
 }
 
 // New loads the saved records. No peer is admitted before SetValidators.
@@ -96,7 +99,7 @@ func New(settings Config) *Directory {
 	}
 	d := &Directory{
 		config: settings, publicKey: settings.Key.PublicKey(), records: records, committed: settings.GenesisCheckpoint,
-		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings),
+		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings), isStandby: settings.IsStandby,
 	}
 	d.renewOwnRecord()
 	return d
@@ -114,6 +117,13 @@ func (d *Directory) SetValidators(current, next *protocol.ValidatorSet) {
 	}
 	d.current, d.next = current, next
 	d.applyPeerList()
+}
+
+// SetStandby keeps a standby from announcing its address, so that the key's record names the active node.
+func (d *Directory) SetStandby(isStandby bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isStandby = isStandby
 }
 
 // SetConfiguredNodes replaces Config.Settings.Nodes.
@@ -164,7 +174,7 @@ func (d *Directory) applyPeerList() {
 	delete(d.admitted, d.publicKey)
 	peers := make([]transport.Peer, 0, len(d.admitted))
 	for key, isDialed := range d.admitted {
-		peer := transport.Peer{PublicKey: key}
+		peer := transport.Peer{PublicKey: key, IsValidator: d.isValidator(key) && d.isValidator(d.publicKey)}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
 			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)

@@ -31,7 +31,7 @@ func (d *Directory) HandlePeerChange(peer protocol.PublicKey, isConnected bool) 
 		return
 	}
 	d.sessions[peer] = rate.NewLimiter(maxMessageRate, maxMessageBurst)
-	if d.config.Settings.AdvertisedAddress != "" {
+	if d.config.Settings.AdvertisedAddress != "" && d.records[d.publicKey].Sequence > 0 {
 		d.sendRecord(d.publicKey, peer)
 	}
 }
@@ -130,9 +130,9 @@ func (d *Directory) addRecord(record wire.AddressRecord) {
 // sequence is the time, which needs no saved counter. It does not hold d.mutex while a remote key signs, and the next tick repeats a failure.
 func (d *Directory) renewOwnRecord() {
 	d.mutex.Lock()
-	record, address := d.records[d.publicKey], d.config.Settings.AdvertisedAddress
+	record, address, isStandby := d.records[d.publicKey], d.config.Settings.AdvertisedAddress, d.isStandby
 	d.mutex.Unlock()
-	if address == "" || address == record.Address || record.Sequence == math.MaxUint64 {
+	if isStandby || address == "" || address == record.Address || record.Sequence == math.MaxUint64 {
 		return
 	}
 	record.PublicKey, record.Address = d.publicKey, address

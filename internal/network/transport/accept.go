@@ -53,7 +53,7 @@ func (t *Transport) acceptConnections() {
 
 // logRefusal omits connections that the dialer abandoned, as overlapping dials do.
 func (t *Transport) logRefusal(address net.Addr, err error) {
-	if t.ctx.Err() == nil && !isClosedByPeer(err) && !errors.Is(err, errOfferDeclined) {
+	if t.ctx.Err() == nil && !isClosedByPeer(err) && !errors.Is(err, errOfferDeclined) && !errors.Is(err, errPeerLacksParked) {
 		t.refusalLog.Do(func() { t.logger.Warn("refused a peer connection", "address", address, "error", err) })
 	}
 }
@@ -118,7 +118,7 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 	} else if p == nil {
 		return nil, accepted, nil
 	}
-	if err := t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities()); err != nil {
+	if err := t.exchangePrefaces(p, accepted, randomID{}, 0, t.getOfferedCapabilities()); err != nil {
 		return nil, nil, fmt.Errorf("key %s: %w", p.key, err)
 	}
 	return p, accepted, nil

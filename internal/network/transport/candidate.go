@@ -81,7 +81,7 @@ func (t *Transport) runCandidate(c *candidate) {
 	t.mutex.Unlock()
 
 	switch p, err := c.peer, context.Cause(c.ctx); {
-	case err == nil || p.ctx.Err() != nil || errors.Is(err, errSuperseded) || errors.Is(err, errTransportClosed):
+	case err == nil || p.ctx.Err() != nil || errors.Is(err, errSuperseded) || errors.Is(err, errTransportClosed) || errors.Is(err, errPeerLacksParked):
 	case isKeyRefusal(err) || isAuthenticated && !isClosedByPeer(err):
 		p.refusalLog.Do(func() { t.logger.Warn("peer handshake failed", "peer", p.key, "error", err) })
 	default:

@@ -23,7 +23,9 @@ type connection struct {
 	prefaceReceivedAt timestamp
 	// isMultiplexed means that the connection carries every lane.
 	isMultiplexed bool
-	writtenLane   Lane
+	// isLocalStandby is the isStandby of the sent preface.
+	isLocalStandby bool
+	writtenLane    Lane
 }
 
 // writeChunks packs chunks into full TLS records, and the records into few

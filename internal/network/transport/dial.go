@@ -64,7 +64,7 @@ func (t *Transport) startDueDials() {
 	}
 	due = append(due, stopped...)
 	for _, p := range due[:min(len(due), remainingCount)] {
-		c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
+		c, address, isRetry := t.startCandidate(p, generateID(), true), p.selectNode(), p.hasDialed
 		p.dialDelayTicks, p.hasDialed, p.dialedAt = redialTicks, true, getTimestamp()
 		t.goroutines.Go(func() {
 			if err := t.dialLanes(c, address, isRetry); err != nil {
@@ -98,8 +98,12 @@ func (t *Transport) postponeDialIfStopped(p *peerState) {
 }
 
 func (t *Transport) isDialDue(p *peerState) bool {
+	// A follower has one session with the key, which belongs to the active node unless the follower chooses otherwise.
+	if p.address == "" || p.dialDelayTicks > 0 || (t.role == RoleStandby && !p.isValidator && p.key != t.publicKey) {
+		return false
+	}
 	s := t.sessions[p.key]
-	return p.address != "" && p.dialDelayTicks == 0 && (s == nil || s.liveness.stalledTicks.Load() > 0)
+	return (s == nil || s.liveness.stalledTicks.Load() > 0) && !slices.ContainsFunc(t.parked[p.key], (*session).leadsToActiveNode)
 }
 
 // dialLanes opens all lanes concurrently. A retry waits for the first TLS
@@ -163,7 +167,7 @@ func (t *Transport) dialConnection(c *candidate, address string) (*connection, e
 }
 
 func (t *Transport) assignLane(c *candidate, dialed *connection, lane Lane, offered Capabilities) error {
-	if err := t.exchangePrefaces(dialed, c.sessionID, lane, offered); err != nil {
+	if err := t.exchangePrefaces(c.peer, dialed, c.sessionID, lane, offered); err != nil {
 		return err
 	}
 	t.mutex.Lock()

@@ -29,7 +29,7 @@ func (t *Transport) selectAddress(c *candidate, address string) (string, error) 
 	defer t.mutex.Unlock()
 	var addresses []string
 	for _, resolved := range hosts {
-		if !c.peer.isRemote || !netaddress.IsLocal(resolved) {
+		if !c.peer.isAddressRemote(address) || !netaddress.IsLocal(resolved) {
 			addresses = append(addresses, net.JoinHostPort(resolved, port))
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	framePong    frameType = 4
 	// frameLane names the lane of the messages that follow it on a multiplexed connection.
 	frameLane frameType = 5
+	// frameActivation says that its sender is no longer a standby. framePartner holds the address of the other node with its key.
+	frameActivation frameType = 6
+	framePartner    frameType = 7
 )
 
 const (

@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -48,10 +51,11 @@ func readVerdict(r *codec.Reader) verdict {
 }
 
 // negotiateSession installs s if both sides accept it. The side with the lower
-// key decides last, whoever dialed, so both select the same one of any
+// key, or between partners the lower process ID, decides last, whoever dialed, so both select the same one of any
 // concurrent candidates, and neither reports a session that is then discarded.
 func (t *Transport) negotiateSession(p *peerState, s *session) error {
-	if string(t.publicKey[:]) < string(p.key[:]) {
+	remoteID := s.getRemoteProcessID()
+	if cmp.Or(bytes.Compare(t.publicKey[:], p.key[:]), bytes.Compare(t.processID[:], remoteID[:])) < 0 {
 		return t.decideLast(p, s)
 	}
 	return t.decideFirst(p, s)
@@ -97,7 +101,7 @@ func (t *Transport) decideLast(p *peerState, s *session) error {
 func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, error) {
 	for s.ctx.Err() == nil {
 		t.mutex.Lock()
-		existing, isClosed := t.sessions[s.peerKey], t.isClosed
+		existing, isClosed := t.findRival(s), t.isClosed
 		if existing == nil && !isClosed {
 			onAccept()
 		}
@@ -167,15 +171,36 @@ func (t *Transport) receiveVerdict(s *session) error {
 
 // installSession requires t.mutex.
 func (t *Transport) installSession(p *peerState, s *session) {
-	t.sessions[p.key] = s
+	isParked := s.isParked()
+	if isParked {
+		t.parkSession(s)
+	} else {
+		t.sessions[p.key] = s
+	}
+	if t.partnerAddress != "" && p.key != t.publicKey {
+		s.writers[LaneConsensus].pushControl(frame{frameType: framePartner, payload: []byte(t.partnerAddress)})
+	}
+	// The role may have changed since the preface.
+	t.applyRole(s)
 	p.dialDelayTicks, p.hasDialed, p.isStopped = 0, false, false
-	t.goroutines.Go(func() { t.serveSession(p, s) })
+	t.goroutines.Go(func() { t.serveSession(p, s, isParked) })
 }
 
-func (t *Transport) serveSession(p *peerState, s *session) {
+func (t *Transport) serveSession(p *peerState, s *session, isParked bool) {
+	var delivery sync.WaitGroup
+	delivery.Go(func() { s.deliverMessages(t) })
+	if isParked && !t.awaitActivation(s) {
+		delivery.Wait()
+		t.mutex.Lock()
+		t.removeParked(s)
+		t.mutex.Unlock()
+		close(s.done)
+		return
+	}
 	t.logger.Debug("peer connected", "peer", s.peerKey)
 	t.handler.HandlePeerChange(s.peerKey, true)
-	s.deliverMessages(t.handler, t.flushTimeout)
+	close(s.ready)
+	delivery.Wait()
 	t.handler.HandlePeerChange(s.peerKey, false)
 
 	t.mutex.Lock()
@@ -187,7 +212,7 @@ func (t *Transport) serveSession(p *peerState, s *session) {
 	isClosed := t.isClosed
 	t.mutex.Unlock()
 	close(s.done)
-	if !isClosed {
+	if !isClosed && !errors.Is(context.Cause(s.ctx), errRoleChanged) {
 		t.logger.Info("peer disconnected", "peer", s.peerKey, "reason", context.Cause(s.ctx))
 	}
 }

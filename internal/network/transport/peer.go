@@ -25,6 +25,8 @@ type Peer struct {
 	Address string
 	// IsRemote means that Address must not resolve to a host that netaddress.IsLocal reports.
 	IsRemote bool
+	// IsValidator means that a standby parks its session with the peer.
+	IsValidator bool
 }
 
 // peerState exists for each admitted key. Transport.mutex guards its mutable fields.
@@ -36,13 +38,17 @@ type peerState struct {
 	unreachableLog, refusalLog rate.Sometimes
 	isOfferRunning             atomic.Bool
 
-	address        string
-	isRemote       bool
-	rotation       addressRotation
-	candidates     []*candidate // oldest first
-	dialDelayTicks int64
-	hasDialed      bool // since the latest session was installed
-	dialedAt       timestamp
+	address     string
+	isRemote    bool
+	isValidator bool
+	// partnerAddresses are those that the peer's nodes have named for each other. nodeRotation alternates them with address.
+	partnerAddresses       []string
+	isPartnerRemote        bool
+	rotation, nodeRotation addressRotation
+	candidates             []*candidate // oldest first
+	dialDelayTicks         int64
+	hasDialed              bool // since the latest session was installed
+	dialedAt               timestamp
 	// isStopped means that the host refused or closed the last dial before the peer was
 	// authenticated or, in a large network, closed the last session.
 	isStopped bool
@@ -68,7 +74,9 @@ func (t *Transport) SetPeers(peers []Peer) {
 			listed[peer.PublicKey] = peer
 		}
 	}
-	delete(listed, t.publicKey)
+	if delete(listed, t.publicKey); t.partnerAddress != "" {
+		listed[t.publicKey] = Peer{PublicKey: t.publicKey, Address: t.partnerAddress}
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -86,9 +94,14 @@ func (t *Transport) SetPeers(peers []Peer) {
 		if t.peers[key] == nil {
 			t.peers[key] = newPeerState(t.ctx, key)
 		}
-		if t.peers[key].address, t.peers[key].isRemote = peer.Address, peer.IsRemote; peer.Address != "" {
+		p := t.peers[key]
+		p.address, p.isRemote, p.isValidator = peer.Address, peer.IsRemote, peer.IsValidator
+		if peer.Address != "" && key != t.publicKey {
 			dialedPeerCount++
 		}
+	}
+	for _, s := range t.listSessionsLocked() {
+		t.applyRole(s)
 	}
 	t.timeScale = computeTimeScale(dialedPeerCount)
 	t.acceptOnce.Do(func() { t.goroutines.Go(t.acceptConnections) })

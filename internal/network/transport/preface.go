@@ -44,6 +44,8 @@ type preface struct {
 	lane         Lane
 	sentAt       timestamp
 	capabilities Capabilities
+	// isStandby means that the session is parked until the sender activates it.
+	isStandby bool
 	// isBeforeRelease4 means that the received preface ends before capabilities.
 	isBeforeRelease4 bool
 }
@@ -57,6 +59,9 @@ func (p preface) EncodeTo(w *codec.Writer) {
 	p.lane.EncodeTo(w)
 	p.sentAt.EncodeTo(w)
 	w.Uint64(uint64(p.capabilities))
+	if p.capabilities.Contains(CapabilityStandby) {
+		w.Bool(p.isStandby)
+	}
 }
 
 func readPreface(r *codec.Reader) preface {
@@ -67,6 +72,9 @@ func readPreface(r *codec.Reader) preface {
 	p.sentAt = readTimestamp(r)
 	if p.isBeforeRelease4 = r.Len() == 0; !p.isBeforeRelease4 {
 		p.capabilities = Capabilities(r.Uint64())
+	}
+	if p.capabilities.Contains(CapabilityStandby) {
+		p.isStandby = r.Bool()
 	}
 	r.Fixed(r.Len()) // A preface precedes version agreement, so later versions may append fields.
 	return p
@@ -87,11 +95,14 @@ func (p preface) checkCompatibility(genesis protocol.Hash) error {
 }
 
 // exchangePrefaces follows a successful TLS handshake.
-func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lane, offered Capabilities) error {
+func (t *Transport) exchangePrefaces(p *peerState, c *connection, sessionID randomID, lane Lane, offered Capabilities) error {
 	c.socket.isAuthenticated = true
+	t.mutex.RLock()
+	c.isLocalStandby = t.isStandbyFor(p)
+	t.mutex.RUnlock()
 	local := preface{
 		minVersion: minWireVersion, maxVersion: maxWireVersion, genesis: t.genesis,
-		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: offered,
+		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: offered, isStandby: c.isLocalStandby,
 	}
 	if err := c.writeFrames(newControlFrame(framePreface, local)); err != nil {
 		return fmt.Errorf("write preface: %w", err)
@@ -105,5 +116,11 @@ func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lan
 		return fmt.Errorf("decode preface: %w", err)
 	}
 	c.isMultiplexed = (offered & c.remotePreface.capabilities).Contains(capabilityMultiplexing)
+	if c.remotePreface.processID == t.processID {
+		return errors.New("peer.partner_address leads to this node itself")
+	}
+	if c.isLocalStandby && !(offered & c.remotePreface.capabilities).Contains(CapabilityStandby) {
+		return errPeerLacksParked
+	}
 	return c.remotePreface.checkCompatibility(t.genesis)
 }

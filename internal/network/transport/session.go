@@ -24,6 +24,7 @@ var errClosedByPeer = errors.New("closed by peer")
 type session struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
+	peer        *peerState
 	peerKey     protocol.PublicKey
 	connections [LaneCount]*connection
 	queues      [LaneCount]sendQueue
@@ -34,12 +35,17 @@ type session struct {
 	// Only Transport.runSampler uses evidence.
 	evidence sendqueue.Path
 	liveness liveness
+	parking
 	// done is closed once the handler has been told of the session's end.
 	done chan struct{}
 }
 
 func newSession(c *candidate, u *uplink, counters *[LaneCount]laneCounters, budget *queueBudget) *session {
-	s := &session{ctx: c.ctx, cancel: c.cancel, peerKey: c.peer.key, connections: c.connections, counters: counters, done: make(chan struct{})}
+	s := &session{ctx: c.ctx, cancel: c.cancel, peer: c.peer, peerKey: c.peer.key, connections: c.connections, counters: counters, done: make(chan struct{})}
+	first := c.connections[LaneConsensus]
+	s.parking = parking{
+		isLocalStandby: first.isLocalStandby, isRemoteStandby: first.remotePreface.isStandby, activated: make(chan struct{}), ready: make(chan struct{}),
+	}
 	for lane := range Lane(len(s.listConnections())) {
 		s.writers = append(s.writers, newWriter(u, &s.queues, func(chunks []frameChunk) error { return s.writeChunks(lane, chunks) }))
 	}
@@ -73,13 +79,13 @@ func (s *session) writeChunks(lane Lane, chunks []frameChunk) error {
 }
 
 // deliverMessages reads every lane until the session ends.
-func (s *session) deliverMessages(handler Handler, flushTimeout time.Duration) {
+func (s *session) deliverMessages(t *Transport) {
 	var readers sync.WaitGroup
 	for lane := range Lane(len(s.listConnections())) {
 		readers.Go(func() {
-			if err := s.readConnection(lane, handler); errors.Is(err, io.EOF) {
+			if err := s.readConnection(lane, t); errors.Is(err, io.EOF) {
 				// The other lanes may still hold the peer's last messages.
-				time.AfterFunc(flushTimeout, func() { s.cancel(errClosedByPeer) })
+				time.AfterFunc(t.flushTimeout, func() { s.cancel(errClosedByPeer) })
 			} else {
 				s.cancel(fmt.Errorf("%s lane: %w", lane, err))
 			}
@@ -93,7 +99,7 @@ func (s *session) deliverMessages(handler Handler, flushTimeout time.Duration) {
 	}
 }
 
-func (s *session) readConnection(lane Lane, handler Handler) error {
+func (s *session) readConnection(lane Lane, t *Transport) error {
 	c := s.connections[lane]
 	var reader io.Reader = c.tls
 	if lane == LaneConsensus {
@@ -106,8 +112,13 @@ func (s *session) readConnection(lane Lane, handler Handler) error {
 		}
 		switch {
 		case f.frameType == frameMessage:
+			if !s.awaitHandler() {
+				return s.ctx.Err()
+			}
 			s.counters[lane].received.addMessage(f.payload)
-			handler.HandleMessage(s.peerKey, lane, f.kind, f.payload)
+			t.handler.HandleMessage(s.peerKey, lane, f.kind, f.payload)
+		case f.frameType == frameActivation || f.frameType == framePartner:
+			err = t.handlePairFrame(s, f)
 		case f.frameType == frameLane && c.isMultiplexed:
 			lane, err = codec.Decode(f.payload, readLane)
 		default:

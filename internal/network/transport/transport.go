@@ -8,7 +8,8 @@
 // A dial (dial.go) or an accepted connection (accept.go) creates a candidate,
 // which collects one connection per lane. Both sides then agree on whether it
 // becomes the peer's session (negotiation.go). A single ticker drives failure
-// detection (liveness.go) and redialing. docs/specification/peer-protocol.md has the wire format.
+// detection (liveness.go) and redialing. standby.go covers two nodes with one key.
+// docs/specification/peer-protocol.md has the wire format.
 package transport
 
 import (
@@ -60,6 +61,10 @@ type Config struct {
 	Handler Handler
 	// Transitions may be nil, which disables offers of transitions in both directions.
 	Transitions TransitionExchange
+	// Role applies until SetRole.
+	Role Role
+	// PartnerAddress, unless it is empty, is that of the other node with Key. The Handler knows that node by Key.
+	PartnerAddress string
 
 	// lookUpHost defaults to the system's resolver.
 	lookUpHost lookUpFunc
@@ -82,6 +87,8 @@ type Transport struct {
 	lookUpHost   lookUpFunc
 	transitions  TransitionExchange
 	offerLimiter *rate.Limiter
+	// partnerAddress is Config.PartnerAddress.
+	partnerAddress string
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -102,6 +109,9 @@ type Transport struct {
 	// sessions holds each session until its end has been reported to the
 	// handler, even if its peer was removed. The next one waits for that.
 	sessions map[protocol.PublicKey]*session
+	// parked holds the sessions that await their activation, oldest first.
+	parked   map[protocol.PublicKey][]*session
+	role     Role
 	isClosed bool
 	// timeScale is the length of a tick in units of tickInterval.
 	timeScale int
@@ -117,22 +127,25 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		publicKey:    config.Key.PublicKey(),
-		certificate:  certificate,
-		genesis:      config.Genesis,
-		processID:    generateID(),
-		capabilities: config.Capabilities,
-		listener:     config.Listener,
-		logger:       cmp.Or(config.Logger, slog.Default()),
-		handler:      config.Handler,
-		lookUpHost:   config.lookUpHost,
-		transitions:  config.Transitions,
-		offerLimiter: rate.NewLimiter(maxOffersPerSecond, 1),
-		refusalLog:   rate.Sometimes{Interval: failureLogInterval},
-		peers:        make(map[protocol.PublicKey]*peerState),
-		sessions:     make(map[protocol.PublicKey]*session),
-		timeScale:    1,
-		flushTimeout: cmp.Or(config.flushTimeout, flushTimeout),
+		publicKey:      config.Key.PublicKey(),
+		certificate:    certificate,
+		genesis:        config.Genesis,
+		processID:      generateID(),
+		capabilities:   config.Capabilities,
+		listener:       config.Listener,
+		logger:         cmp.Or(config.Logger, slog.Default()),
+		handler:        config.Handler,
+		lookUpHost:     config.lookUpHost,
+		transitions:    config.Transitions,
+		offerLimiter:   rate.NewLimiter(maxOffersPerSecond, 1),
+		refusalLog:     rate.Sometimes{Interval: failureLogInterval},
+		peers:          make(map[protocol.PublicKey]*peerState),
+		sessions:       make(map[protocol.PublicKey]*session),
+		parked:         make(map[protocol.PublicKey][]*session),
+		role:           config.Role,
+		partnerAddress: config.PartnerAddress,
+		timeScale:      1,
+		flushTimeout:   cmp.Or(config.flushTimeout, flushTimeout),
 	}
 	if t.lookUpHost == nil {
 		t.lookUpHost = net.DefaultResolver.LookupHost
@@ -209,7 +222,16 @@ func (t *Transport) findOpenSession(key protocol.PublicKey) *session {
 func (t *Transport) listSessions() []*session {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Collect(maps.Values(t.sessions))
+	return t.listSessionsLocked()
+}
+
+// listSessionsLocked includes the parked sessions. It requires t.mutex.
+func (t *Transport) listSessionsLocked() []*session {
+	sessions := slices.Collect(maps.Values(t.sessions))
+	for _, parked := range t.parked {
+		sessions = append(sessions, parked...)
+	}
+	return sessions
 }
 
 func (t *Transport) runTicker() {

@@ -6,7 +6,7 @@ import (
 )
 
 // The capabilities. Each stands for a group of message kinds, and for the behavior
-// that they imply. Values are frozen, and the transport uses bit 62.
+// that they imply. Values are frozen, and the transport uses bits 61 and 62.
 const (
 	// CapabilityLeases means that a current node answers the Hello of a follower with a Lease.
 	CapabilityLeases transport.Capabilities = 1 << 0
@@ -41,6 +41,8 @@ const baseCapabilities = CapabilityLeases | CapabilityArchives | CapabilityRouti
 
 // firstReleases holds the release that introduced each other capability.
 var firstReleases = map[transport.Capabilities]int{
+	transport.CapabilityStandby: 6,
+
 	CapabilityAcknowledgements: 5,
 	CapabilityComplaints:       5,
 	CapabilityArrival:          5,
