@@ -31,11 +31,11 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	hasPeerTable := command.Flags().Bool("peers", false, "list every peer")
-	expectedMode := command.Flags().String("wait-for", "", "wait until every node is current in this `mode`: voting or following")
+	expectedMode := command.Flags().String("wait-for", "", "wait until every node is current in this `mode`: voting, following or standby")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, _ []string) error {
-		if !slices.Contains([]nodeinfo.Mode{"", nodeinfo.ModeVoting, nodeinfo.ModeFollowing}, nodeinfo.Mode(*expectedMode)) {
-			return newUsageError("--wait-for is %q, expected voting or following", *expectedMode)
+		if !slices.Contains([]nodeinfo.Mode{"", nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeStandby}, nodeinfo.Mode(*expectedMode)) {
+			return newUsageError("--wait-for is %q, expected voting, following or standby", *expectedMode)
 		}
 		reports, waitErr := waitForMode(command, ledger, network.nodes, *expectedMode)
 		err := printResult(command, reports, func(w io.Writer) {

@@ -32,6 +32,7 @@ type Config struct {
 type Peer struct {
 	ListenAddress     string `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
 	AdvertisedAddress string `toml:"advertised_address" comment:"host:port that other nodes dial. The node signs and announces it. Empty: announce nothing."`
+	PartnerAddress    string `toml:"partner_address,omitempty" comment:"advertised_address of the other node that shares this node's remote signer. One of the two is the standby."`
 	// AllowsWithoutBBR lets a new node start on a host that cannot have BBR. It is off because packet loss then
 	// limits each distant peer to about 100 kB/s. Turn it on only for links without loss. See journal/send-queue.md.
 	AllowsWithoutBBR bool       `toml:"allow_without_bbr,omitempty" comment:"Let a new node start although the kernel refuses the TCP congestion control BBR."`

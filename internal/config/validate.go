@@ -51,6 +51,14 @@ func (p Peer) validate() error {
 			return err
 		}
 	}
+	if p.PartnerAddress != "" {
+		if err := ValidateAdvertisedAddress("peer.partner_address", p.PartnerAddress); err != nil {
+			return err
+		}
+		if p.AdvertisedAddress == "" || p.AdvertisedAddress == p.PartnerAddress {
+			return fmt.Errorf("peer.advertised_address is %q, expected this node's own address, because peer.partner_address is set", p.AdvertisedAddress)
+		}
+	}
 	if len(p.Nodes) > MaxPeerNodes {
 		return fmt.Errorf("peer.nodes has %d entries, maximum is %d", len(p.Nodes), MaxPeerNodes)
 	}

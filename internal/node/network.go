@@ -41,7 +41,9 @@ type network struct {
 	logger     *slog.Logger
 	loop       *eventLoop
 	transport  *transport.Transport
-	replica    peerHandler
+	// role is the one with which the transport starts.
+	role    transport.Role
+	replica peerHandler
 	// snapshots and the next two are called on a connection's goroutine.
 	snapshots *snapshot.Server
 	fetcher   *snapshot.Fetcher
@@ -61,7 +63,7 @@ func (n *network) start(key votingkey.Key, target peerHandler, system *rules.Sys
 	n.replica = target
 	n.directory = discovery.New(discovery.Config{
 		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses, GenesisCheckpoint: origin, Log: log,
-		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger,
+		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger, IsStandby: n.role == transport.RoleStandby,
 	})
 	if err := n.requireCongestionControl(transport.CheckCongestionControl(), log.Height(), n.directory.IsNetworkLocal()); err != nil {
 		return err
@@ -72,7 +74,7 @@ func (n *network) start(key votingkey.Key, target peerHandler, system *rules.Sys
 	}
 	n.transport, err = transport.New(transport.Config{
 		Key: key, Genesis: system.Genesis, Capabilities: wire.GetOfferedCapabilities(n.release, n.needsHints), Listener: listener, Logger: n.logger, Handler: n,
-		Transitions: n.directory,
+		Transitions: n.directory, Role: n.role, PartnerAddress: n.settings.PartnerAddress,
 	})
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ type Node struct {
 	network *network
 	health  healthMonitor
 	// replica is used only on the event loop.
-	replica *replica.Replica
+	replica core
 
 	availability atomic.Pointer[replica.Availability]
 	statusCache  statusCache
@@ -94,14 +94,14 @@ func Open(options Options) (*Node, error) {
 	n.network = newNetwork(options, document, n.loop)
 	n.health.recordDecision(n.chain.Head().Header.Height)
 	n.timeline = timeline.NewRecorder(key.PublicKey(), n.loop.Now(), time.Now(), describeTimelineHead(n.chain.Head()))
-	n.replica, err = replica.New(replica.Config{
+	n.replica, err = n.openCore(replica.Config{
 		Key: key, Chain: n.chain, SignerState: storage.signer.GetState(), Bodies: storage.bodies, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints, Boot: readBoot(n.loop.Now()),
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline,
-	}, environment{n.loop, n.network, storage.signer}, observer{n})
+	})
 	if err == nil {
 		err = n.openMaintenance(key)
 	}

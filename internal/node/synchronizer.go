@@ -12,9 +12,11 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
@@ -107,6 +109,9 @@ func (s *Synchronizer) open() error {
 	}
 	s.replica = newAbsentReplica(s.network, log)
 	s.replica.server.ReadPrunedBlock = newPrunedBlockReader(home, log)
+	if s.options.Config.Peer.PartnerAddress != "" {
+		s.network.role = transport.RoleStandby
+	}
 	return s.network.start(s.key, s.replica, s.getAdmittedSystem(lastStored), s.genesis, log)
 }
 
@@ -130,6 +135,9 @@ func (s *Synchronizer) Run(ctx context.Context) error {
 	logger, loop := s.options.Logger, s.network.loop
 	loop.workers.Go(func() { _ = loop.run(s.replica.advance) }) // Only Close stops it, without an error.
 	loop.workers.Go(func() { s.network.snapshots.Run(loop.lifetime) })
+	if service, isRemote := s.key.(signer.Service); isRemote && s.network.role == transport.RoleStandby {
+		loop.workers.Go(func() { s.network.watchPartner(service) })
+	}
 	err := s.runSteps(ctx)
 	switch conflict, isConflict := errors.AsType[*catchup.ConflictError](err); {
 	case isConflict:

@@ -75,6 +75,8 @@ const (
 	ModeVoting     Mode = "voting"
 	// ModeFollowing is a current node whose key is not in the validator set.
 	ModeFollowing Mode = "following"
+	// ModeStandby follows the active node of its signer.
+	ModeStandby Mode = "standby"
 	// ModeFenced signs nothing until the fence height is committed.
 	ModeFenced   Mode = "fenced"
 	ModeDraining Mode = "draining"
@@ -116,6 +118,8 @@ type Status struct {
 	Divergence *Divergence
 	// Storage is nil in the status of a replica, to which the node adds it.
 	Storage *Storage
+	// Pair is nil if the signer is embedded.
+	Pair *Pair
 }
 
 // Peer is a node's view of another node.

@@ -40,6 +40,9 @@ func NewSignaler(key votingkey.Key, nonce uint64, versions []protocol.VersionDig
 	return &Signaler{key: key, nonce: nonce, versions: versions, pool: pool}
 }
 
+// SetVersions replaces the versions of NewSignaler.
+func (s *Signaler) SetVersions(versions []protocol.VersionDigest) { s.versions = versions }
+
 // Advance submits a signal if the one committed at head is outdated and none is pending.
 func (s *Signaler) Advance(head *chain.Head) effect.List {
 	committed, exists := head.System.FindSignal(s.key.PublicKey())

@@ -23,7 +23,9 @@ func (r *Replica) advanceHandshake() {
 
 func (r *Replica) handleHello(sender protocol.PublicKey, hello wire.Hello) {
 	// The log is ahead of the head if this release cannot replay its last blocks.
-	r.perform(r.guard.HandleHello(sender, hello, max(r.head.Header.Height, r.config.Chain.Log().Height())))
+	r.confirmSigner(func() {
+		r.perform(r.guard.HandleHello(sender, hello, max(r.head.Header.Height, r.config.Chain.Log().Height())))
+	})
 	r.perform(r.table.SendStatus(sender))
 	r.perform(r.prober.HandleHello(r.table.RegisterPeer(sender), hello, r.getRemainingTime()))
 }

@@ -19,7 +19,7 @@ func (r *Replica) announceOffer() {
 	progress := r.getBlockProgress()
 	r.pacemaker.RecordDelivery(r.now(), progress)
 	lag := r.pacemaker.MeasureLag(r.now(), progress)
-	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canPropose(), IsVoting: r.machine.IsVoting(), Lag: lag}))
+	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canPropose(), IsVoting: r.machine.IsVoting(), Lag: lag, HandoverHeight: r.handoverHeight}))
 }
 
 func (r *Replica) canSignAsMember() bool {

@@ -35,6 +35,9 @@ type Config struct {
 	Nonce uint64
 	// GetSignerState must reflect each MarkStale and SetFence as soon as the caller has performed it.
 	GetSignerState func() signer.State
+	// IsRecordConfirmed means that the signer outlives its nodes, and that a handshake has ended since it opened its
+	// record, which is intact. The record then holds every vote, so this process waits for no reply.
+	IsRecordConfirmed bool
 }
 
 // Guard runs both sides of the restart handshake, and holds the fence.
@@ -155,6 +158,10 @@ func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 func (g *Guard) Advance(now time.Duration, next *peers.View, listConnectedKeys func() []protocol.PublicKey) (effects effect.List) {
 	if g.isComplete {
 		return nil
+	}
+	if g.config.IsRecordConfirmed && g.isRecordIntact() {
+		g.isComplete, g.maxForgottenHeight = true, max(next.Height(), g.getRecord().GetLastBallot().Height)
+		return effect.List{Completed{FenceHeight: g.fenceHeight}}
 	}
 	// The original of a copy from before the first start may have voted in a chain that has blocks.
 	isCopy := g.getRecord().IsUnconfirmedCopy

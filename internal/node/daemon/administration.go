@@ -22,6 +22,7 @@ func serveAdministration(options node.Options, running service, metrics http.Han
 	if running, isNode := running.(*node.Node); isNode {
 		registerMaintenance(mux, running)
 		registerBackup(mux, running)
+		registerPromotion(mux, running)
 		registerReplay(mux, running)
 		registerTimelines(mux, running)
 	}

@@ -21,7 +21,7 @@ const maxConcurrentScrapes = 4
 const maxReleaseLead = 8
 
 var modes = []nodeinfo.Mode{
-	nodeinfo.ModeStarting, nodeinfo.ModeCatchingUp, nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeFenced,
+	nodeinfo.ModeStarting, nodeinfo.ModeCatchingUp, nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeStandby, nodeinfo.ModeFenced,
 	nodeinfo.ModeDraining, nodeinfo.ModeDuplicateKey, nodeinfo.ModeDiverged, nodeinfo.ModeUnsupportedVersion,
 }
 

@@ -15,6 +15,13 @@ import (
 
 // applyAction applies any action but a network action.
 func (v *validator) applyAction(event scenario.Event) error {
+	if v.pair == nil {
+		return v.applyNodeAction(event)
+	}
+	return errors.Join(v.pair.applyAction(event), v.getPartner().saveRecord())
+}
+
+func (v *validator) applyNodeAction(event scenario.Event) error {
 	dataDirectory, savedDirectory := config.DataDirectory(v.home), filepath.Join(v.home, savedDataDirectoryName)
 	switch event.Action {
 	case scenario.Upgrade:
@@ -39,7 +46,7 @@ func (v *validator) applyAction(event scenario.Event) error {
 	case scenario.WipeDisk:
 		return v.replaceDisk(func() error { return os.RemoveAll(dataDirectory) })
 	case scenario.Repair:
-		return v.replaceDisk(v.requestRepair)
+		return v.replaceDisk(func() error { return v.runCommand("repair") })
 	default:
 		return fmt.Errorf("action %q does not apply to a process", event.Action)
 	}
@@ -52,14 +59,14 @@ func (v *validator) switchRelease(release int, binary string) error {
 	return errors.Join(stopErr, v.startProcess())
 }
 
-func (v *validator) requestRepair() error {
+func (v *validator) runCommand(name string) error {
 	command := v.buildCommand()
-	command.Arguments = []string{"repair", "--home", v.home}
-	repair, err := process.Start(command)
+	command.Arguments = []string{name, "--home", v.home}
+	started, err := process.Start(command)
 	if err != nil {
 		return err
 	}
-	return repair.Wait()
+	return started.Wait()
 }
 
 // replaceDisk calls modifyFiles while no process exists, and starts one again
@@ -85,7 +92,7 @@ func (n *Network) applyNetworkAction(event scenario.Event) {
 	default:
 		n.partitions.Heal(targets)
 	}
-	for _, validator := range n.validators {
+	for _, validator := range n.listNodes() {
 		validator.updateState(func() {}) // Records its links. Its monitor saves the record.
 	}
 }

@@ -12,14 +12,17 @@ import (
 func (n *Network) assignLocations() error {
 	machineIndex := 0
 	if fleet := n.options.Fleet; fleet != nil {
-		n.locations, _ = fleet.assignLocations(n.manifest.Scenario.Validators)
+		n.locations, _ = fleet.assignLocations(n.manifest.Scenario.Validators, n.manifest.Scenario.Standbys...)
 		machineIndex = fleet.MachineIndex
 	} else if err := n.reserveLoopbackPorts(); err != nil {
 		return err
 	}
-	for index, location := range n.locations {
+	for index, location := range n.locations[:n.manifest.Scenario.Validators] {
 		if location.machineIndex == machineIndex {
-			n.validators = append(n.validators, &validator{network: n, index: index, home: GetHomeDirectory(n.Directory, index)})
+			n.validators = append(n.validators, &validator{network: n, index: index, endpoint: index, home: GetHomeDirectory(n.Directory, index)})
+			if n.manifest.Scenario.HasStandby(index) {
+				n.addSecondNode(n.validators[len(n.validators)-1])
+			}
 		}
 	}
 	return nil
@@ -27,7 +30,7 @@ func (n *Network) assignLocations() error {
 
 // reserveLoopbackPorts keeps the ports of the last start where they are free.
 func (n *Network) reserveLoopbackPorts() error {
-	basePorts := make([]int, n.manifest.Scenario.Validators)
+	basePorts := make([]int, n.manifest.Scenario.Validators+len(n.manifest.Scenario.Standbys))
 	copy(basePorts, n.manifest.BasePorts)
 	for index, preferredBase := range basePorts {
 		block, err := ports.Reserve(preferredBase)
@@ -44,7 +47,10 @@ func (n *Network) reserveLoopbackPorts() error {
 
 // saveNodeConfig sets the addresses and credentials, and keeps all other settings.
 func (n *Network) saveNodeConfig(v *validator, settings *config.Config) error {
-	location := n.locations[v.index]
+	location := n.locations[v.endpoint]
+	if v.pair != nil {
+		settings.Peer.AdvertisedAddress, settings.Peer.PartnerAddress = location.formatAddress(peerPortOffset), n.locations[v.getPartner().endpoint].formatAddress(peerPortOffset)
+	}
 	settings.API.ListenAddress = location.formatListenAddress(apiPortOffset)
 	settings.Peer.ListenAddress = location.formatListenAddress(peerPortOffset)
 	if n.manifest.Scenario.NeedsProxies() {
@@ -62,7 +68,7 @@ func (n *Network) saveNodeConfig(v *validator, settings *config.Config) error {
 	return settings.Save(v.home)
 }
 
-// ListEndpoints returns the API URL of every validator, by validator index.
+// ListEndpoints returns the API URL of every validator, by validator index, and then those of the second nodes.
 func (n *Network) ListEndpoints() (endpoints []string) {
 	scheme := "http://"
 	if n.options.Fleet != nil {

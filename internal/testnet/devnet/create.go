@@ -108,7 +108,7 @@ func (n *Network) createFiles(ctx context.Context) (err error) {
 	if err := n.lockDirectory(); err != nil {
 		return err
 	}
-	n.logf("creating genesis for %d validators and %d accounts in %s", len(n.locations), n.manifest.Accounts.Accounts, n.Directory)
+	n.logf("creating genesis for %d validators and %d accounts in %s", n.manifest.Scenario.Validators, n.manifest.Accounts.Accounts, n.Directory)
 	if n.manifest.BalancesPath, err = PrepareBalances(ctx, cmp.Or(n.options.CacheDirectory, n.Directory), n.manifest.Accounts); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (n *Network) createFiles(ctx context.Context) (err error) {
 	if err := n.Genesis.Seal(n.importGenesisState); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	for _, validator := range n.validators {
+	for _, validator := range n.listNodes() {
 		if err := n.createHome(validator); err != nil {
 			return err
 		}
@@ -151,8 +151,11 @@ func (n *Network) checkScenarioBinaries() error {
 	for _, binary := range plan.InitialBinaries {
 		err = cmp.Or(err, n.checkBinary(binary))
 	}
+	if len(plan.Standbys) > 0 {
+		err = cmp.Or(err, n.checkBinary(plan.GetBinary(scenario.LatestRelease)))
+	}
 	for _, event := range plan.Events {
-		if event.Action == scenario.Upgrade {
+		if event.Release != 0 {
 			err = cmp.Or(err, n.checkBinary(cmp.Or(event.Binary, plan.GetBinary(event.Release))))
 		}
 	}
@@ -228,9 +231,15 @@ func (n *Network) createHome(v *validator) error {
 	if n.manifest.FillerCount == 0 {
 		settings.GenesisBalances = n.manifest.BalancesPath
 	}
+	var identityErr error
+	if v.pair == nil {
+		identityErr = cmp.Or(keyfile.Create(config.KeyPath(v.home), key), signer.CreateRecord(vfs.OS, config.SignerDirectory(v.home), key.PublicKey()))
+	} else {
+		_, maxSignalVersion := plan.GetPairBinary(plan.InitialRelease, plan.InitialBinaries[v.index])
+		settings.Upgrade.MaxSignalVersion, identityErr = protocol.Version(maxSignalVersion), v.pair.createIdentity(v, key)
+	}
 	return cmp.Or(
-		keyfile.Create(config.KeyPath(v.home), key),
-		signer.CreateRecord(vfs.OS, config.SignerDirectory(v.home), key.PublicKey()),
+		identityErr,
 		n.Genesis.Save(config.GenesisPath(v.home)),
 		n.saveNodeConfig(v, settings),
 		v.saveRecord(),

@@ -84,7 +84,7 @@ func (v *validator) runEvent(eventIndex int, event scenario.Event, startTime tim
 		return nil
 	}
 	description := fmt.Sprintf("%s validator %d", event.Action, v.index)
-	if event.Action == scenario.Upgrade {
+	if event.Release != 0 {
 		description += fmt.Sprintf(" to release %d", event.Release)
 	}
 	v.network.logf("%s  %s", formatElapsed(startTime), description)

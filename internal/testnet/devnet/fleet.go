@@ -100,8 +100,8 @@ func (f *Fleet) listMachines(role Role) (indexes []int) {
 }
 
 // assignLocations puts validator i on validator machine i mod their count, and
-// gives each validator and each machine's barrier a block of ports.
-func (f *Fleet) assignLocations(validatorCount int) (validators, barriers []location) {
+// gives each validator and each machine's barrier a block of ports. The second nodes of standbys follow, on the machines of their validators.
+func (f *Fleet) assignLocations(validatorCount int, standbys ...int) (validators, barriers []location) {
 	blockCounts := map[string]int{}
 	allocateLocation := func(machineIndex int) location {
 		host := f.Machines[machineIndex].Host
@@ -115,6 +115,9 @@ func (f *Fleet) assignLocations(validatorCount int) (validators, barriers []loca
 	machineIndexes := f.listMachines(RoleValidator)
 	for index := range validatorCount {
 		validators = append(validators, allocateLocation(machineIndexes[index%len(machineIndexes)]))
+	}
+	for _, index := range standbys {
+		validators = append(validators, allocateLocation(validators[index].machineIndex))
 	}
 	return validators, barriers
 }

@@ -33,7 +33,7 @@ type Enactment struct {
 func (n *Network) buildRegions() protocol.Regions {
 	var hostRegions []string
 	if fleet := n.options.Fleet; fleet != nil {
-		for _, location := range n.locations {
+		for _, location := range n.locations[:n.manifest.Scenario.Validators] {
 			hostRegions = append(hostRegions, fleet.Machines[location.machineIndex].Region)
 		}
 	}

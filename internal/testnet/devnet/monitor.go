@@ -96,7 +96,7 @@ func (v *validator) pollStatus(ctx context.Context) {
 	}
 	requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	answer, err := v.network.statusClient.GetStatus(requestContext, v.index)
+	answer, err := v.network.statusClient.GetStatus(requestContext, v.endpoint)
 	v.updateState(func() {
 		switch {
 		case v.process != polled || ctx.Err() != nil:
@@ -146,8 +146,7 @@ func (v *validator) getStatus() ValidatorStatus {
 func (n *Network) PollStatuses(ctx context.Context) []ValidatorStatus {
 	statuses := make([]ValidatorStatus, len(n.validators))
 	_ = n.forEachValidator(func(position int, v *validator) error {
-		v.pollStatus(ctx)
-		statuses[position] = v.getStatus()
+		statuses[position] = v.pollNodes(ctx).getStatus()
 		return nil
 	})
 	return statuses

@@ -60,7 +60,7 @@ type Network struct {
 
 	options  Options
 	manifest manifest
-	// locations covers all validators of the network.
+	// locations covers all validators of the network, and then their second nodes.
 	locations  []location
 	validators []*validator
 	partitions *partition.Table
@@ -131,7 +131,7 @@ func (n *Network) loadFiles() (err error) {
 	if err := n.assignLocations(); err != nil {
 		return err
 	}
-	for _, validator := range n.validators {
+	for _, validator := range n.listNodes() {
 		settings, err := config.Load(validator.home)
 		if err != nil {
 			return err
@@ -196,7 +196,12 @@ func (n *Network) Start() (err error) {
 			return err
 		}
 	}
-	for _, validator := range n.validators {
+	for _, validator := range n.listNodes() {
+		if validator.pair != nil {
+			if err := validator.pair.startSigner(); err != nil {
+				return fmt.Errorf("start the signer of validator %d: %w", validator.index, err)
+			}
+		}
 		if err := validator.restoreProcess(); err != nil {
 			return err
 		}
@@ -210,8 +215,8 @@ func (n *Network) startProxies(ctx context.Context, background *sync.WaitGroup) 
 	for index, validator := range n.Genesis.Validators {
 		dialerIndexes[transport.ServerNameForDialer(validator.PublicKey)] = index
 	}
-	for _, validator := range n.validators {
-		location := n.locations[validator.index]
+	for _, validator := range n.listNodes() {
+		location := n.locations[validator.endpoint]
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", location.formatListenAddress(peerPortOffset))
 		if err != nil {
 			return fmt.Errorf("start the proxy of validator %d: %w", validator.index, err)
@@ -237,7 +242,12 @@ func (n *Network) forEachValidator(action func(position int, v *validator) error
 }
 
 func (n *Network) stopValidators() error {
-	return n.forEachValidator(func(_ int, v *validator) error { return v.stopProcess() })
+	return n.forEachValidator(func(_ int, v *validator) error {
+		if v.pair != nil {
+			return v.pair.stopProcesses()
+		}
+		return v.stopProcess()
+	})
 }
 
 // Close stops the validators gracefully and releases all resources.

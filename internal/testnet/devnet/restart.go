@@ -57,7 +57,7 @@ func (m *restartMeter) recordStatus(status nodeStatus) {
 
 // readLastPrecommit returns the zero ballot if the signing record has none, or is being written.
 func (v *validator) readLastPrecommit() protocol.Ballot {
-	if record, err := signer.ReadRecord(vfs.OS, config.SignerDirectory(v.home)); err == nil && record.Lock != nil {
+	if record, err := signer.ReadRecord(vfs.OS, config.SignerDirectory(v.getSignerHome())); err == nil && record.Lock != nil {
 		return record.Lock.Ballot
 	}
 	return protocol.Ballot{}

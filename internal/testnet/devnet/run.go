@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -242,12 +243,19 @@ func (r *runner) summarizeValidators() {
 		for position := start; position < end; position++ {
 			v := r.network.validators[position]
 			r.summary.Nodes[position] = checker.SummarizeNode(r.buildNodeInput(v))
+			if v.pair != nil {
+				r.summary.Nodes[position] = checker.MergePartners(r.summary.Nodes[position], checker.SummarizeNode(r.buildNodeInput(v.getPartner())))
+			}
 		}
 		return nil
 	})
 	for position, v := range r.network.validators {
-		for _, height := range r.scrapers[position].precommitHeights {
-			r.summary.Nodes[position].RecordPrecommit(height)
+		for _, s := range r.scrapers {
+			for _, height := range s.precommitHeights {
+				if s.index == v.index {
+					r.summary.Nodes[position].RecordPrecommit(height)
+				}
+			}
 		}
 		reports[position].Region = r.summary.Region
 		reports[position].Height = r.summary.Nodes[position].Height
@@ -255,11 +263,11 @@ func (r *runner) summarizeValidators() {
 		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
 		reports[position].Restarts = v.restarts.listRestarts(r.startTime)
 		r.summary.Failures = append(r.summary.Failures, v.record.Failures...)
-		for _, observation := range v.record.Observations {
+		v.mutex.Unlock()
+		for _, observation := range v.listObservations() {
 			observation.AtMs -= r.startTime.UnixMilli()
 			r.summary.Observations = append(r.summary.Observations, observation)
 		}
-		v.mutex.Unlock()
 	}
 }
 
@@ -267,6 +275,11 @@ func (r *runner) summarizeTimings() (timings []*breakdown.Validator) {
 	for _, s := range r.scrapers {
 		syncMs, _ := measureSyncMs(s.home) // On a full disk the limit omits the syncs, and is still a lower bound.
 		s.mutex.Lock()
+		if position := slices.IndexFunc(timings, func(first *breakdown.Validator) bool { return first.Index == s.index }); position >= 0 {
+			timings[position].Samples = append(timings[position].Samples, s.samples...)
+			s.mutex.Unlock()
+			continue
+		}
 		timings = append(timings, &breakdown.Validator{Index: s.index, Samples: s.samples, RoundTripsMs: s.listRoundTrips(), SyncMs: syncMs})
 		s.mutex.Unlock()
 	}
@@ -307,7 +320,7 @@ func (r *runner) checkStoppedNetwork(ctx context.Context) error {
 }
 
 func (n *Network) listHomes() (homes []string) {
-	for _, validator := range n.validators {
+	for _, validator := range n.listNodes() {
 		homes = append(homes, validator.home)
 	}
 	return homes

@@ -152,7 +152,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	download := chainDownload{
 		chain: history, findHighestHeight: r.findHighestHeight,
 		addBlocks: func(ctx context.Context, lastHeight uint64, failureCount int) error {
-			sourceIndex := (r.Fleet.selectBlockSource(r.network.locations) + failureCount) % r.Scenario.Validators
+			sourceIndex := (r.Fleet.selectBlockSource(r.network.locations[:r.Scenario.Validators]) + failureCount) % r.Scenario.Validators
 			return history.AddBlocksFromAPI(ctx, r.loadClient, lastHeight, client.WithEndpoint(sourceIndex))
 		},
 	}
@@ -160,7 +160,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 		// An error that persists is reported by readToEnd.
 		periodic.RunTask(ctx, monitorInterval, func() { _ = download.addBlocks(ctx, math.MaxUint64, 0) })
 	})
-	r.runWorkload(ctx, loadgen.Config{IsSelected: r.Fleet.newLineSelector(r.network.locations), ReadsBalances: hasModel})
+	r.runWorkload(ctx, loadgen.Config{IsSelected: r.Fleet.newLineSelector(r.network.locations[:r.Scenario.Validators]), ReadsBalances: hasModel})
 	r.runFinalStep(ctx, phases, func(ctx context.Context) {
 		stopStream()
 		r.summary.addFailure(download.readToEnd(ctx))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -39,15 +40,18 @@ type scraper struct {
 // startScrapers returns a function that ends them. Their results are complete when it returns.
 func (r *runner) startScrapers(ctx context.Context) (stop func()) {
 	expectedHeightCount := r.Scenario.EstimateBlockCount(r.Trace.DurationMs)
-	for _, v := range r.network.validators {
+	for _, v := range r.network.listNodes() {
 		r.scrapers = append(r.scrapers, &scraper{validator: v, startTime: r.startTime, expectedHeightCount: expectedHeightCount})
 	}
 	return startBackgroundTask(ctx, func(taskContext context.Context) {
-		_ = r.network.forEachValidator(func(position int, _ *validator) error {
-			periodic.RunTask(taskContext, scrapeInterval, func() { r.scrapers[position].scrapeProcess(ctx) })
-			r.scrapers[position].scrapeProcess(ctx)
-			return nil
-		})
+		var group sync.WaitGroup
+		for _, s := range r.scrapers {
+			group.Go(func() {
+				periodic.RunTask(taskContext, scrapeInterval, func() { s.scrapeProcess(ctx) })
+				s.scrapeProcess(ctx)
+			})
+		}
+		group.Wait()
 	})
 }
 
@@ -80,6 +84,8 @@ func (s *scraper) readTimelines(ctx context.Context) {
 		s.lastHeight = response.GetHeight()
 		if breakdown.HasPrecommit(response) {
 			s.precommitHeights = append(s.precommitHeights, s.lastHeight)
+		} else if s.pair != nil {
+			continue // A standby has no stages.
 		}
 		if breakdown.IsSampled(s.lastHeight, s.expectedHeightCount) {
 			s.samples = append(s.samples, breakdown.NewSample(response, s.startTime))

@@ -47,6 +47,9 @@ type validator struct {
 	network *Network
 	index   int
 	home    string
+	// endpoint indexes Network.locations and the clients' endpoints. It exceeds index for the second node of pair, which is nil without a standby.
+	endpoint int
+	pair     *pair
 
 	// fileMutex orders the writes of runner.json.
 	fileMutex sync.Mutex

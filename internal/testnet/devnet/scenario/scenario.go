@@ -45,7 +45,7 @@ const (
 	Repair      Action = "repair"
 )
 
-var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk, Repair, SetBlockInterval}
+var actions = []Action{Upgrade, Promote, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk, Repair, SetBlockInterval}
 
 // IsNetworkAction reports whether the action changes links instead of processes.
 func (a Action) IsNetworkAction() bool { return a == Partition || a == CutLinks || a == Heal }
@@ -70,6 +70,8 @@ type Scenario struct {
 	Binaries map[int]string `json:"binaries,omitempty"`
 	// InitialBinaries replaces the binary of a validator until its first upgrade.
 	InitialBinaries map[int]string `json:"initial_binaries,omitempty"`
+	// Standbys lists the validators that have a remote signer and a second node.
+	Standbys []int `json:"standbys,omitempty"`
 	// Byzantine lists the validators whose binaries violate the protocol. The
 	// liveness check never counts them as online; no other check changes.
 	Byzantine []int   `json:"byzantine,omitempty"`
@@ -194,5 +196,9 @@ func (s *Scenario) GetBinary(release int) string {
 
 // GetInitialBinary is GetBinary for a validator's first start.
 func (s *Scenario) GetInitialBinary(validatorIndex int) string {
+	if s.HasStandby(validatorIndex) {
+		binary, _ := s.GetPairBinary(s.InitialRelease, s.InitialBinaries[validatorIndex])
+		return binary
+	}
 	return cmp.Or(s.InitialBinaries[validatorIndex], s.GetBinary(s.InitialRelease))
 }

@@ -40,7 +40,7 @@ func (s *Scenario) Validate() error {
 			return fmt.Errorf("events[%d]: %w", index, err)
 		}
 	}
-	return s.validateRestores()
+	return cmp.Or(s.validateRestores(), s.validateStandbys())
 }
 
 func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
@@ -69,10 +69,10 @@ func validateAction(event Event) error {
 	switch {
 	case !slices.Contains(actions, event.Action):
 		return fmt.Errorf("action is %q, expected one of %v", event.Action, actions)
-	case event.Action == Upgrade:
+	case event.Action == Upgrade || (event.Action == Promote && (event.Release != 0 || event.Binary != "")):
 		return checkRange("release", event.Release, 1, LatestRelease)
 	case event.Release != 0 || event.Binary != "":
-		return fmt.Errorf("release and binary are valid only with action upgrade, not with %s", event.Action)
+		return fmt.Errorf("release and binary are valid only with action upgrade or promote, not with %s", event.Action)
 	default:
 		return nil
 	}

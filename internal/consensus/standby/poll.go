@@ -1,0 +1,185 @@
+package standby
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// pollInterval separates the requests by which a node shows the signer that it runs, and reads its state.
+	pollInterval = 100 * time.Millisecond
+	// minPollInterval bounds the polls that peers can cause.
+	minPollInterval = 2 * time.Millisecond
+	// maxConfirmationCount exceeds the Hello messages of all validators during one poll. A peer repeats an unanswered one.
+	maxConfirmationCount = 4 * protocol.MaxValidators
+	// refusalDelay follows the refusal of a ballot, which the next replica may cast again.
+	refusalDelay = time.Second
+)
+
+// poller has one request in flight, beside that of the replica.
+type poller struct {
+	isPolling        bool
+	pollAt, polledAt time.Duration
+	// pollErr is the error of the last poll that had no reply.
+	pollErr error
+	// signerState is that of the last reply.
+	signerState signer.State
+	// confirmations wait for a poll that has not begun.
+	confirmations []func()
+	// knownBallots are the latest that any reply has held.
+	knownBallots []protocol.Ballot
+	marksStale   bool
+	// confirmedNonce is the signer's nonce at the last handshake that either node is known to have completed.
+	confirmedNonce uint64
+}
+
+// requestPoll begins the next poll as soon as possible.
+func (s *Supervisor) requestPoll() {
+	s.pollAt = min(s.pollAt, s.polledAt+minPollInterval)
+	s.updateTimer()
+}
+
+func (s *Supervisor) addConfirmation(action func()) {
+	s.confirmations = append(s.confirmations, action)
+	s.requestPoll()
+}
+
+func (s *Supervisor) requestStaleFlag() {
+	s.marksStale, s.confirmedNonce = true, 0
+	s.requestPoll()
+}
+
+func (s *Supervisor) advancePolling() {
+	if !s.isPolling && s.host.Now() >= s.pollAt {
+		s.sendPoll(nil)
+	}
+}
+
+// sendPoll asks for grant too, unless that is nil.
+func (s *Supervisor) sendPoll(grant *signer.Grant) {
+	if s.isSettled() && s.role.isActive() && !s.marksStale && s.current.replica.DescribeActivity().IsRecordConfirmed {
+		s.confirmedNonce = s.role.granted.Nonce
+	}
+	request := signer.Request{Sender: s.process, Note: s.buildNote().encode(), Nonce: s.signerState.Nonce, Grant: grant, MarksStale: s.marksStale}
+	sentAt, sentRole, confirmations := s.host.Now(), s.role, s.confirmations
+	s.isPolling, s.polledAt, s.pollAt, s.confirmations = true, sentAt, sentAt+pollInterval, nil
+	s.host.CallSigner(request, func(reply signer.Reply, err error) {
+		s.isPolling = false
+		// Only a signer that has answered returns a nonce. A refused grant has the state too.
+		hasReply := reply.State.Nonce != 0
+		if hasReply {
+			s.handlePollReply(request, reply.State, err == nil)
+		} else {
+			s.handlePollError(err)
+		}
+		if s.role == sentRole && s.role.isActive() && s.isSettled() {
+			s.finishConfirmations(hasReply, sentAt, confirmations)
+		}
+		s.publishAvailability()
+		s.updateTimer()
+	})
+}
+
+// finishConfirmations follows a poll that began at sentAt, and has not ended the role. If it has a reply, this node held the epoch
+// at some time after sentAt. No other node had then signed since the grant, so the replica's copy of the record bounded the key's votes.
+func (s *Supervisor) finishConfirmations(hasReply bool, sentAt time.Duration, confirmations []func()) {
+	if !hasReply {
+		s.confirmations, s.pollAt = append(confirmations, s.confirmations...), sentAt+pollInterval
+		return
+	}
+	s.current.replica.RecordConfirmation(sentAt)
+	for _, action := range confirmations {
+		action()
+	}
+	s.limitSignal()
+	s.current.replica.SetHandover(s.drainAt != 0 || (s.partner.note.RequestsHandover && s.describePartner().State == nodeinfo.PartnerReady))
+}
+
+func (s *Supervisor) limitSignal() {
+	if limit := s.computeMaxSignalVersion(); limit != s.current.maxSignalVersion {
+		s.current.maxSignalVersion = limit
+		s.current.replica.SetMaxSignalVersion(limit)
+	}
+}
+
+func (s *Supervisor) handlePollError(err error) {
+	if s.pollErr == nil {
+		s.logger.Error("cannot reach the signer", "error", err)
+	}
+	s.pollErr, s.holderSilence = err, 0
+}
+
+func (s *Supervisor) handlePollReply(request signer.Request, state signer.State, isAccepted bool) {
+	if s.pollErr != nil {
+		s.logger.Info("the signer is reachable again")
+	}
+	previous := s.signerState
+	s.signerState, s.pollErr = state, nil
+	if request.MarksStale && isAccepted {
+		s.marksStale, s.knownBallots = false, nil
+	}
+	if state.Nonce != previous.Nonce {
+		s.checkForRestore(state)
+	}
+	s.recordBallots(state)
+	s.observePartner(previous, state)
+	switch granted := s.role.granted; {
+	case request.Grant != nil && isAccepted:
+		s.becomeActive(state)
+		return
+	case granted == nil:
+	case state.Nonce != granted.Nonce:
+		// The record may be another one, and a fence needs a handshake that begins after this reply.
+		s.isIncumbent, s.carried.CurrentUntil, s.published.CurrentUntil = true, 0, 0
+		s.becomeStandby("the signer has restarted, or its record has become stale")
+	case state.Holder != s.process || state.Epoch != granted.Epoch:
+		s.becomeStandby("node " + state.Holder.Node + " has taken over")
+	}
+	if !s.role.isActive() {
+		s.advanceLockedBody(previous)
+		s.advanceTakeover(previous)
+	}
+}
+
+// handleRefusal ends the active role. The next poll shows whether another node has it.
+func (s *Supervisor) handleRefusal(err error) {
+	switch {
+	case errors.Is(err, signer.ErrOutdatedNonce):
+		s.isIncumbent, s.carried.CurrentUntil, s.published.CurrentUntil = true, 0, 0
+	case !errors.Is(err, signer.ErrRevoked):
+		s.earliestGrantAt = s.host.Now() + refusalDelay
+	}
+	s.becomeStandby("the signer refused a request: " + err.Error())
+	s.requestPoll()
+}
+
+func (s *Supervisor) recordBallots(state signer.State) {
+	if known := (signer.Record{Ballots: s.knownBallots}); !state.IsStale && state.GetLastBallot().CompareStep(known.GetLastBallot()) > 0 {
+		s.knownBallots = state.Ballots
+	}
+}
+
+// checkForRestore compares the record of a signer that has restarted with the ballots that its predecessor returned.
+// An image of the signer's whole disk leaves no trace there, but a node that outlived it remembers.
+func (s *Supervisor) checkForRestore(state signer.State) {
+	isForgotten := func(ballot protocol.Ballot) bool { return !state.Covers(ballot) }
+	switch {
+	case state.IsStale || !state.HasRecord || state.IsOverridden:
+		s.knownBallots = nil
+	case slices.ContainsFunc(s.knownBallots, isForgotten):
+		s.logger.Error("the signer's record lacks a ballot that it has signed, so it signs nothing before a fence")
+		s.requestStaleFlag()
+	}
+}
+
+// isRecordConfirmed reports whether a handshake has checked the record since the signer opened it. A new replica then needs none:
+// only a restore can remove a ballot from the record, and every restore changes the nonce. After an override, the replies hold
+// abandoned ballots that each replica must see for itself.
+func (s *Supervisor) isRecordConfirmed(state signer.State) bool {
+	return state.Nonce == s.confirmedNonce && state.HasRecord && !state.IsStale && !state.IsUnconfirmedCopy && !state.WasOverridden && !state.IsOverridden
+}

@@ -1,0 +1,103 @@
+package standby
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+// publishAvailability keeps the node available across a change of role, so its clients notice nothing.
+func (s *Supervisor) publishAvailability() {
+	availability := s.current.availability
+	if availability.Mode == "" {
+		return
+	}
+	if availability.Mode == nodeinfo.ModeDuplicateKey && !s.current.isDuplicateConfirmed {
+		// A successor's vote looks like that of a second process, until the signer has answered.
+		availability.Mode, availability.Reason = nodeinfo.ModeFenced, "another node seems to have taken over"
+	}
+	isCarried := s.host.Now() < s.carried.CurrentUntil && availability.CurrentUntil < s.carried.CurrentUntil &&
+		availability.Mode != nodeinfo.ModeDuplicateKey && !s.current.isHalted()
+	if isCarried {
+		availability.CurrentUntil, availability.ClockOriginMs = s.carried.CurrentUntil, s.carried.ClockOriginMs
+		availability.IsDrained = availability.IsDrained && s.config.Replica.Pool.Len() == 0
+	}
+	isFollowing := availability.Mode == nodeinfo.ModeFollowing || availability.Mode == nodeinfo.ModeStarting
+	switch isStandby := !s.current.role.isActive(); {
+	case isStandby && (availability.Mode == nodeinfo.ModeFollowing || (isFollowing && availability.CurrentUntil > 0)):
+		availability.Mode, availability.Reason = nodeinfo.ModeStandby, s.describeStandby()
+	case isStandby && isFollowing:
+		availability.Reason = s.describeStandby() + "; it has sent no block yet"
+	case availability.Mode == nodeinfo.ModeVoting && s.pollErr != nil:
+		availability.Mode, availability.Reason = nodeinfo.ModeFenced, s.pollErr.Error()
+	}
+	if availability != s.published {
+		s.published = availability
+		s.observer.HandleAvailability(availability)
+	}
+	// The peers end their sessions with this node before it learns that the handover is done.
+	if s.partner.note.RequestsHandover || s.drainAt != 0 {
+		s.carryAvailability()
+	}
+}
+
+func (s *Supervisor) carryAvailability() {
+	if s.published.CurrentUntil > s.carried.CurrentUntil {
+		s.carried = s.published
+	}
+}
+
+func (s *Supervisor) describeStandby() string {
+	switch {
+	case s.pollErr != nil:
+		return fmt.Sprintf("the node cannot take over: %v", s.pollErr)
+	case s.sharesName:
+		return fmt.Sprintf("another process uses the credential of node %q at the signer; give each node its own", s.process.Node)
+	case s.signerState.Epoch == 0:
+		return "the signer has no active node yet"
+	case !s.isPartnerConnected():
+		return fmt.Sprintf("node %q is the active node, and peer.partner_address does not reach it", s.signerState.Holder.Node)
+	}
+	return fmt.Sprintf("node %q is the active node", s.signerState.Holder.Node)
+}
+
+// ReportStatus passes the node's view of itself and its peers to done.
+func (s *Supervisor) ReportStatus(done func(nodeinfo.Status)) {
+	if !s.isSettled() {
+		s.current.statusRequests = append(s.current.statusRequests, done)
+		return
+	}
+	s.current.replica.ReportStatus(func(status nodeinfo.Status) {
+		status.PublicKey, status.Mode, status.Reason = s.getVotingKey(), s.published.Mode, s.published.Reason
+		status.IsCurrent = s.published.GetRemainingTime(s.host.Now(), s.host.WallTimeMs()) > 0
+		status.Pair = s.DescribePair()
+		if index, isValidator := s.config.Replica.Chain.Head().System.Validators.FindIndex(status.PublicKey); isValidator {
+			status.ValidatorIndex, status.CanSign = index, false
+		}
+		status.Peers = removePeer(status.Peers, s.current.translateSender(status.PublicKey))
+		done(status)
+	})
+}
+
+// DescribePair returns the node's role, and the state of its signer and its partner.
+func (s *Supervisor) DescribePair() *nodeinfo.Pair {
+	return &nodeinfo.Pair{IsActive: s.role.isActive(), ReachesSigner: s.pollErr == nil && s.signerState.Nonce != 0, Partner: s.describePartner()}
+}
+
+// removePeer omits the partner, and keeps the indexes of the missing links valid.
+func removePeer(peers []nodeinfo.Peer, key protocol.PublicKey) []nodeinfo.Peer {
+	removed := slices.IndexFunc(peers, func(peer nodeinfo.Peer) bool { return peer.PublicKey == key })
+	if removed < 0 {
+		return peers
+	}
+	for _, peer := range peers {
+		for position, index := range peer.MissingLinks {
+			if index > removed {
+				peer.MissingLinks[position]--
+			}
+		}
+	}
+	return slices.Delete(peers, removed, removed+1)
+}
