@@ -353,7 +353,10 @@ func (m *Machine) canPrevote(blockHash protocol.Hash) bool {
 	return m.lock == nil || m.lock.BlockHash == blockHash || m.certifiedRound[blockHash] > m.lock.Round
 }
 
-func (m *Machine) canPrecommit() bool { return m.commit == nil && m.step < protocol.VotePrecommit }
+// canPrecommit still holds in the round that has decided, so a distant validator misses no vote. That round has one certified block.
+func (m *Machine) canPrecommit() bool {
+	return m.step < protocol.VotePrecommit && (m.commit == nil || m.commit.Ballot().Round == m.round)
+}
 
 func (m *Machine) castVote(voteType protocol.VoteType, blockHash protocol.Hash, lock *protocol.VerifiedCertificate) {
 	m.step = voteType

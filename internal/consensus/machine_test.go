@@ -220,7 +220,7 @@ func TestLockAheadPredictsTheCertificateThatThePrevoteCompletes(t *testing.T) {
 		"below the quorum":  {ownPower: 1, prevoters: []uint16{1}},
 		"completes quorum":  {ownPower: 1, prevoters: []uint16{3, 1}, expectsLock: true},
 		"already certified": {ownPower: 1, prevoters: []uint16{1, 2, 3}, expectsCastVote: true},
-		"already decided":   {ownPower: 1, prevoters: []uint16{1, 2}, isDecided: true},
+		"already decided":   {ownPower: 1, prevoters: []uint16{1, 2}, isDecided: true, expectsLock: true},
 		"already timed out": {ownPower: 1, prevoters: []uint16{1, 2}, hasTimedOut: true, expectsCastVote: true},
 		"quorum of one":     {ownPower: 7, expectsLock: true},
 	} {

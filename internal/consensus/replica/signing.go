@@ -14,6 +14,7 @@ import (
 // requestSignature queues a ballot of the current height. advanceSigning sends the request.
 func (r *Replica) requestSignature(entry signing.Entry) {
 	if r.canSign() {
+		r.signing.DropWaiting(func(waiting protocol.Ballot) bool { return waiting.Height < entry.Ballot.Height })
 		r.signing.AddEntry(entry)
 	}
 }
@@ -34,9 +35,26 @@ func (r *Replica) advanceSigning() {
 	}
 }
 
-// isBallotObsolete keeps a prevote after the decision, because peers infer from it whether this validator can propose next.
+// isBallotObsolete keeps a prevote after the decision, because peers infer from it whether this validator can
+// propose next, and a precommit, which shows that it took part. Those of the head wait until the next height has a ballot.
 func (r *Replica) isBallotObsolete(ballot protocol.Ballot) bool {
-	return !r.canSign() || (r.machine.CommitCertificate() != nil && ballot.Type != protocol.VotePrevote)
+	height := r.findHeight(ballot.Height)
+	if height == nil || !r.canSignAt(height) {
+		return true
+	}
+	isVoteForBlock := ballot.Type == protocol.VotePrevote || ballot.Type == protocol.VotePrecommit
+	if height != r.heightState {
+		return !isVoteForBlock || ballot.BlockHash != r.head.Hash
+	}
+	return r.machine.CommitCertificate() != nil && !isVoteForBlock
+}
+
+// castLateVotes follows the write of the decided block, which has made its body durable if the body store has not yet.
+func (r *Replica) castLateVotes(decided protocol.Hash) {
+	if r.machine.IsVoting() {
+		r.machine.MarkValid(decided)
+		r.performMachineEffects()
+	}
 }
 
 // lockAhead lets the prevote of a quorum's slowest member, which completes the certificate, share an fsync with its precommit.

@@ -82,14 +82,14 @@ func TestTimeoutCarriesALockWhosePrevoteReturnedManyRoundsLater(t *testing.T) {
 	require.Equal(t, blockHash, f.sent[index].(wire.Vote).Certificate.BlockHash)
 }
 
-func TestPrevoteThatReturnsAfterTheCommitIsStillSent(t *testing.T) {
+func TestVotesThatReturnAfterTheCommitAreStillSent(t *testing.T) {
 	f := newFixture(t)
 	blockHash := f.holdPrevote()
 	f.receiveVotes(protocol.VotePrevote, 0, blockHash, "v1", "v2", "v3")
 	f.receiveVotes(protocol.VotePrecommit, 0, blockHash, "v1", "v2", "v3")
 	f.releaseRequests()
-	require.Equal(t, []string{"proposal 0", "decision", "commit of 0", "prevote 0"}, f.events)
-	require.Len(t, f.requests, 2, "the precommit of a committed height costs an fsync")
+	require.Equal(t, []string{"proposal 0", "decision", "commit of 0", "prevote 0", "precommit 0"}, f.events)
+	require.Len(t, f.requests, 3)
 }
 
 func TestProposalOfAnEndedRoundIsNotSent(t *testing.T) {
