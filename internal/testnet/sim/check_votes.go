@@ -108,7 +108,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 		p.votedHeight = vote.Height
 	}
 	key := voterHeight{p.host, vote.Height}
-	if p.host.isByzantine {
+	if p.host.isByzantine || p.host.pair != nil {
 		return
 	}
 	p.host.signedHeight = max(p.host.signedHeight, vote.Height)

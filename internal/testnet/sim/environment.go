@@ -26,7 +26,7 @@ func (h *host) getClockOffset() time.Duration { return h.clockError + h.clockSte
 func (p *process) SetTimer(deadline time.Duration) { p.requestedDeadline = deadline }
 
 // RequestAdvance implements replica.Environment.
-func (p *process) RequestAdvance() { p.scheduleEvent(0, func() { p.replica.Advance() }) }
+func (p *process) RequestAdvance() { p.scheduleEvent(0, func() { p.core.Advance() }) }
 
 // updateTimer schedules only the last deadline that an event requested.
 func (p *process) updateTimer() {
@@ -39,7 +39,7 @@ func (p *process) updateTimer() {
 	p.scheduleEvent(max(0, deadline-p.Now())+lateness, func() {
 		if p.timerDeadline == deadline {
 			p.timerDeadline = never
-			p.replica.Advance()
+			p.core.Advance()
 		}
 	})
 }
@@ -87,6 +87,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	if p.hasLostPower() {
 		return
 	}
+	p.checkPairHandshake(message, false)
 	s.checkCertifiedPrevote(p, message)
 	for _, vote := range listOwnVotes(message) {
 		if vote.Type == protocol.VotePrecommit && !s.votes.hasSent(p.host, vote.Ballot) {

@@ -18,6 +18,8 @@ type signerFaults struct {
 	// Until signerSlowUntil, each request and each reply takes up to signerLatency.
 	signerLatency, signerSlowUntil time.Duration
 	signerUnavailableUntil         time.Duration
+	// signerRequestLossPercent of the requests to an unavailable shared signer are lost, and the replies to all others.
+	signerRequestLossPercent int
 }
 
 // signerStage is a point in the life of a request at which the power can fail.
@@ -32,6 +34,10 @@ const (
 
 // CallSigner implements replica.Environment. Other events run before the signer executes the request, and until its reply.
 func (p *process) CallSigner(request signer.Request, done func(signer.Reply, error)) {
+	if p.host.pair != nil {
+		p.callSharedSigner(request, done)
+		return
+	}
 	if p.signsOnEventLoop() {
 		var reply signer.Reply
 		var err error
