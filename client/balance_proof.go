@@ -18,17 +18,16 @@ type BalanceProof struct {
 
 // GetBalanceProof is GetBalance that also returns the proof.
 func (c *Client) GetBalanceProof(ctx context.Context, address protocol.Address, asset protocol.AssetID, options ...Option) (balance *Balance, proof BalanceProof, err error) {
-	keys := []protocol.Hash{protocol.ComputeBalanceKey(address, asset)}
-	query := stateQuery{keys, func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
+	query := stateQuery{listBalanceKeys(address, asset), func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
 		request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalance, request)
-		return response.GetProof().GetCertifiedHeader(), [][]byte{response.GetProof().GetProof()}, err
+		return response.GetProof().GetCertifiedHeader(), [][]byte{response.GetProof().GetProof(), response.GetProof().GetProof()}, err
 	}}
 	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
 		answer, err := c.readCurrentState(ctx, e, query)
 		if err == nil {
 			proof = BalanceProof{address, asset, answer.certifiedHeader, answer.proofs[0]}
-			balance, err = decodeBalance(answer.values[0], answer.block)
+			balance, err = decodeBalance(answer.values[0], answer.values[1], answer.block)
 		}
 		return err
 	})
@@ -37,11 +36,16 @@ func (c *Client) GetBalanceProof(ctx context.Context, address protocol.Address, 
 
 func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalanceProof) (*Balance, error) {
 	message := &nerovav1.StateProof{CertifiedHeader: proof.CertifiedHeader, Proof: proof.Proof}
-	value, block, err := c.verifier.verifyState(ctx, e, message, protocol.ComputeBalanceKey(proof.Address, proof.Asset), 0)
+	keys := listBalanceKeys(proof.Address, proof.Asset)
+	value, block, err := c.verifier.verifyState(ctx, e, message, keys[0], 0)
 	if err != nil {
 		return nil, err
 	}
-	return decodeBalance(value, block)
+	heldValue, _, _, err := c.verifier.verifyStateProof(proof.Proof, block, keys[1])
+	if err != nil {
+		return nil, err
+	}
+	return decodeBalance(value, heldValue, block)
 }
 
 // VerifyBalanceProof returns the balance that a stored proof proves.

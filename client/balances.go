@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -37,18 +38,22 @@ func (c *Client) fetchBalances(ctx context.Context, e *endpoint, address protoco
 	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
 		request := &nerovav1.GetBalancesRequest{Address: address.String(), FirstAssetId: uint32(firstAsset), AssetCount: uint32(count), MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalances, request)
-		return response.GetCertifiedHeader(), response.GetProofs(), err
+		var proofs [][]byte
+		for _, proof := range response.GetProofs() {
+			proofs = append(proofs, proof, proof)
+		}
+		return response.GetCertifiedHeader(), proofs, err
 	}}
 	for offset := range protocol.AssetID(count) {
-		query.keys = append(query.keys, protocol.ComputeBalanceKey(address, firstAsset+offset))
+		query.keys = append(query.keys, listBalanceKeys(address, firstAsset+offset)...)
 	}
 	answer, err := c.readCurrentState(ctx, e, query)
 	if err != nil {
 		return nil, err
 	}
-	balances := make([]*Balance, len(answer.values))
-	for index, value := range answer.values {
-		if balances[index], err = decodeBalance(value, answer.block); err != nil {
+	balances := make([]*Balance, len(answer.values)/2)
+	for index := range balances {
+		if balances[index], err = decodeBalance(answer.values[2*index], answer.values[2*index+1], answer.block); err != nil {
 			return nil, fmt.Errorf("verify the balance of asset %d: %w", int(firstAsset)+index, err)
 		}
 	}
@@ -66,10 +71,17 @@ func (c *Client) fetchEachBalance(ctx context.Context, address protocol.Address,
 	return balances, nil
 }
 
-func decodeBalance(value []byte, block *protocol.CertifiedHeader) (*Balance, error) {
+// listBalanceKeys returns the keys of a balance and of its held amount, which one proof covers.
+func listBalanceKeys(address protocol.Address, asset protocol.AssetID) []protocol.Hash {
+	key := protocol.ComputeBalanceKey(address, asset)
+	return []protocol.Hash{key, protocol.FindHeldKey(key)}
+}
+
+func decodeBalance(value, heldValue []byte, block *protocol.CertifiedHeader) (*Balance, error) {
 	amount, err := protocol.DecodeBalance(value)
-	if err != nil {
+	held, heldError := protocol.DecodeBalance(heldValue)
+	if err = cmp.Or(err, heldError); err != nil {
 		return nil, err
 	}
-	return &Balance{Amount: amount, Exists: value != nil, IsFrozen: protocol.IsBalanceFrozen(value), Block: block}, nil
+	return &Balance{Amount: amount, Held: held, Exists: value != nil, IsFrozen: protocol.IsBalanceFrozen(value), Block: block}, nil
 }

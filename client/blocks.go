@@ -274,9 +274,9 @@ func verifyBlockBody(certified *protocol.CertifiedHeader, message *nerovav1.Stre
 	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results, receiptsTree: tree}, nil
 }
 
-// selectEntries returns the successful transactions from firstIndex that have a selected leg.
-// It fails on a format of a later release, which might have one.
-func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Leg) bool) (entries []StatementEntry, _ error) {
+// selectEntries returns the successful transactions from firstIndex that are selected.
+// It fails on a format of a later release, which might be one.
+func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Payment) bool) (entries []StatementEntry, _ error) {
 	for index := firstIndex; index < len(b.Transactions); index++ {
 		if b.Results[index].Code != protocol.ResultSucceeded {
 			continue
@@ -284,7 +284,8 @@ func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Leg) bool)
 		decoded, err := payment.Decode(b.Transactions[index].Body())
 		if err != nil {
 			return nil, fmt.Errorf("transaction %d of height %d: %w", index, b.Header.Height, err)
-		} else if slices.ContainsFunc(decoded.Legs, isSelected) {
+		} else if isSelected(decoded) {
+			decoded.Preimage = slices.Clone(decoded.Preimage) // It would retain the block.
 			entries = append(entries, StatementEntry{*b.copyTransaction(index), decoded, decoded.Legs})
 		}
 	}

@@ -36,51 +36,48 @@ type CreditBatch struct {
 
 // StreamCredits yields each credit once, in order, also across failover. An error ends the sequence.
 func (c *Client) StreamCredits(ctx context.Context, query CreditQuery, options ...Option) iter.Seq2[CreditBatch, error] {
-	query.From.Height = max(query.From.Height, 1)
+	isSelected := func(contents payment.Payment) bool { return slices.ContainsFunc(contents.Legs, query.isCredit) }
 	return func(yield func(CreditBatch, error) bool) {
-		if query.UsesIndex {
-			if err := c.pollCredits(ctx, query, options, yield); err != nil {
-				yield(CreditBatch{}, err)
+		err := c.followEntries(ctx, query, isSelected, options, func(entries []StatementEntry, next Position) bool {
+			for index, entry := range entries {
+				entries[index].MovedLegs = slices.DeleteFunc(slices.Clone(entry.MovedLegs), func(leg payment.Leg) bool { return !query.isCredit(leg) })
 			}
-			return
-		}
-		for block, err := range c.StreamBlocks(ctx, BlockRange{From: query.From.Height, To: query.ToHeight}, options...) {
-			var batch CreditBatch
-			if err == nil {
-				batch, err = query.filterBlock(block)
-			}
-			if !yield(batch, err) || err != nil {
-				return
-			}
+			return yield(CreditBatch{entries, next}, nil)
+		})
+		if err != nil {
+			yield(CreditBatch{}, err)
 		}
 	}
 }
 
 func (q CreditQuery) isCredit(leg payment.Leg) bool { return leg.To != nil && q.Accounts[*leg.To] }
 
-func (q CreditQuery) selectCredits(entries []StatementEntry) (credits []StatementEntry) {
-	for _, entry := range entries {
-		entry.MovedLegs = slices.DeleteFunc(slices.Clone(entry.MovedLegs), func(leg payment.Leg) bool { return !q.isCredit(leg) })
-		if len(entry.MovedLegs) > 0 {
-			credits = append(credits, entry)
+// visitBatchFunc takes the entries before position next, and reports whether to continue.
+type visitBatchFunc func(entries []StatementEntry, next Position) bool
+
+// followEntries visits the successful transactions of query that are selected, which must involve its accounts.
+func (c *Client) followEntries(ctx context.Context, query CreditQuery, isSelected func(payment.Payment) bool, options []Option, visit visitBatchFunc) error {
+	query.From.Height = max(query.From.Height, 1)
+	if query.UsesIndex {
+		return c.pollEntries(ctx, query, isSelected, options, visit)
+	}
+	for block, err := range c.StreamBlocks(ctx, BlockRange{From: query.From.Height, To: query.ToHeight}, options...) {
+		if err != nil {
+			return err
+		}
+		firstIndex := 0
+		if block.Header.Height == query.From.Height {
+			firstIndex = int(query.From.Index)
+		}
+		entries, err := block.selectEntries(firstIndex, isSelected)
+		if err != nil || !visit(entries, Position{Height: block.Header.Height + 1}) {
+			return err
 		}
 	}
-	return credits
+	return nil
 }
 
-func (q CreditQuery) filterBlock(block *Block) (CreditBatch, error) {
-	firstIndex := 0
-	if block.Header.Height == q.From.Height {
-		firstIndex = int(q.From.Index)
-	}
-	entries, err := block.selectEntries(firstIndex, q.isCredit)
-	if err != nil {
-		return CreditBatch{}, err
-	}
-	return CreditBatch{q.selectCredits(entries), Position{Height: block.Header.Height + 1}}, nil
-}
-
-func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []Option, yield func(CreditBatch, error) bool) error {
+func (c *Client) pollEntries(ctx context.Context, query CreditQuery, isSelected func(payment.Payment) bool, options []Option, visit visitBatchFunc) error {
 	if len(query.Accounts) != 1 {
 		return fmt.Errorf("query has %d accounts, expected 1 with the statement index", len(query.Accounts))
 	}
@@ -97,7 +94,10 @@ func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []O
 		if err != nil {
 			return err
 		}
-		if pages.From = page.Next; !yield(CreditBatch{query.selectCredits(page.Entries), page.Next}, nil) {
+		entries := slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool {
+			return entry.Receipt.Result.Code != protocol.ResultSucceeded || !isSelected(entry.Payment)
+		})
+		if pages.From = page.Next; !visit(entries, page.Next) {
 			break
 		}
 	}

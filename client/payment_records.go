@@ -194,6 +194,9 @@ func (c *Client) visitRecordedPayments(
 			}
 			return closedKeys[key]
 		})
+		if status.IsHold() {
+			status = payment.FindHoldStatus(&own.Record, own.Block.Header.TimeMs)
+		}
 		// The watermark never decreases, so one that is read after the records is at least that of their pruning.
 		needsWatermark := contents.NeedsWatermark(status, own.Record)
 		if needsWatermark && policyBlock == nil {

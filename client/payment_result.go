@@ -38,7 +38,7 @@ type PaymentResult struct {
 	// Account is the account to which the ID and Key belong.
 	Account protocol.Address
 	Key     protocol.IdempotencyKey
-	// IsPaid means that Status is PaymentPaid, through this call or an earlier one.
+	// IsPaid means that Status is PaymentPaid or HoldSettled, through this call or an earlier one.
 	IsPaid bool
 	// Receipt is that of this call's transaction. If Status is PaymentOpen, it has the
 	// reason, and another call can still pay. It is nil if nodes refused the cancel of a consumed key.
@@ -95,7 +95,7 @@ func (c *Client) resolveFromState(ctx context.Context, result PaymentResult, con
 	if err != nil {
 		return PaymentResult{}, fmt.Errorf("an earlier payment may have used the key, but its contents were not compared: %w", convertLookupError(err))
 	}
-	if isPaid := resolution.Status == PaymentPaid || resolution.Status == PaymentConflict; isPaid || resolution.Status == PaymentConsumed {
+	if isPaid := resolution.Status == PaymentPaid || resolution.Status == PaymentConflict; isPaid || resolution.Status == PaymentConsumed || resolution.Status.IsHold() {
 		result.Resolution = resolution
 	} else if resolution.Status == PaymentUnknown {
 		result.Resolution = resolution
@@ -108,7 +108,7 @@ func (c *Client) resolveFromState(ctx context.Context, result PaymentResult, con
 }
 
 func (c *Client) completeResult(ctx context.Context, result PaymentResult, contents payment.Payment) (PaymentResult, error) {
-	result.IsPaid = result.Status == PaymentPaid
+	result.IsPaid = result.Status == PaymentPaid || result.Status == HoldSettled
 	if result.Status == PaymentConsumed {
 		return result, ErrPaymentConsumed
 	} else if result.Status != PaymentConflict {

@@ -21,7 +21,7 @@ const (
 	PaymentOpen = payment.StatusOpen
 	// PaymentPaid means that a transaction with this account, ID or key, and contents succeeded.
 	PaymentPaid = payment.StatusPaid
-	// PaymentConflict means that a payment with other contents, or with the ID in another letter case, succeeded.
+	// PaymentConflict means that a payment with other contents, or with the ID in another letter case, succeeded, or that a hold has the ID.
 	PaymentConflict = payment.StatusConflict
 	// PaymentConsumed is PaymentPaid or PaymentConflict: a payment without a record has succeeded, and no endpoint
 	// supplies its transaction, or the account's migration has listed the ID.

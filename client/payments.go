@@ -101,7 +101,7 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Sig
 }
 
 // CancelPayment permanently closes the ID of p. The status is then PaymentCanceled, unless a payment succeeded
-// first. For a settlement, signers must be those of its lowest debited address. From protocol version 6,
+// first, or the ID is that of a hold, whose status it then has. For a settlement, signers must be those of its lowest debited address. From protocol version 6,
 // p.Operation may be nil. PaymentPaid then says nothing about the contents.
 func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	_, contents, err := p.decodeFor(selectAccount(p.From, signers))
@@ -132,8 +132,18 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 	return result, err
 }
 
-// submitRecorded submits an operation of version 6 that pays or cancels contents, and again after a planned migration.
+// submitRecorded submits an operation of version 6 that pays or cancels contents.
 func (c *Client) submitRecorded(ctx context.Context, operation protocol.Operation, contents payment.Payment, signers []protocol.Signer) (PaymentResult, error) {
+	committed, err := c.submitAfterMigration(ctx, operation, contents, signers)
+	if err != nil {
+		return PaymentResult{Account: contents.Account, Key: contents.Key}, err
+	}
+	_, isCancel := operation.(record.Cancel)
+	return c.resolveResult(ctx, committed, contents, isCancel)
+}
+
+// submitAfterMigration is signAndSubmit, which it repeats after a planned migration.
+func (c *Client) submitAfterMigration(ctx context.Context, operation protocol.Operation, contents payment.Payment, signers []protocol.Signer) (CommittedTransaction, error) {
 	_, isCancel := operation.(record.Cancel)
 	committed, err := c.signAndSubmit(ctx, contents.Account, operation, signers)
 	if err == nil && committed.Receipt.Result.Code == protocol.ResultNotMigrated {
@@ -142,10 +152,7 @@ func (c *Client) submitRecorded(ctx context.Context, operation protocol.Operatio
 			committed, err = c.signAndSubmit(ctx, contents.Account, operation, signers)
 		}
 	}
-	if err != nil {
-		return PaymentResult{Account: contents.Account, Key: contents.Key}, err
-	}
-	return c.resolveResult(ctx, committed, contents, isCancel)
+	return committed, err
 }
 
 // CancelKey closes an idempotency key of the signer's account, and returns its final status: keyed.StatusCanceled, or

@@ -9,7 +9,8 @@ import (
 
 // Balance is a proven amount.
 type Balance struct {
-	Amount protocol.Amount
+	// Amount is what the account can spend, and Held what its holds reserve in addition.
+	Amount, Held protocol.Amount
 	// Exists is false until the balance is first credited or frozen.
 	Exists bool
 	// IsFrozen means that the issuer blocks debits of the balance.
@@ -17,6 +18,12 @@ type Balance struct {
 	// Block is the block after which the account held Amount. It is at most
 	// Config.MaxStateAge old, but a proof cannot show that no later block exists.
 	Block *protocol.CertifiedHeader
+}
+
+// ComputeTotal returns Amount plus Held, which is what the legs of the account's statement add up to.
+func (b *Balance) ComputeTotal() protocol.Amount {
+	total, _ := b.Amount.Add(b.Held) // It is at most the supply.
+	return total
 }
 
 // GetBalance returns the balance of an account, which is 0 before its first

@@ -20,6 +20,7 @@ type Movement struct {
 	// Counterparty is nil in a mint or a burn.
 	Counterparty *protocol.Address
 	// Amount is negative in a debit. Balance is that after the whole transaction, whose legs execute atomically.
+	// It includes what is held, so a hold is a movement only once it is settled.
 	Amount, Balance *big.Int
 }
 
@@ -94,18 +95,33 @@ type statementSummary struct {
 
 // checkEntries checks that the entries of listEntries lead from the opening to the closing balance.
 func (q ReconciliationQuery) checkEntries(visit func(Movement) error, listEntries func(addEntry func(*StatementEntry) error) error) (summary statementSummary, err error) {
-	heights, sum := q.getHeights(), q.Opening.Amount.BigInt()
+	heights, sum, held := q.getHeights(), q.Opening.ComputeTotal().BigInt(), q.Opening.Held.BigInt()
 	if heights.From <= heights.To {
 		err = listEntries(func(entry *StatementEntry) error {
 			summary = statementSummary{summary.entryCount + 1, sha256.Sum256(append(summary.digest[:], entry.Receipt.Result.ID[:]...))}
+			q.addHeldChange(entry, held)
 			return q.visitEntry(entry, sum, visit)
 		})
 	}
-	if err == nil && sum.Cmp(q.Closing.Amount.BigInt()) != 0 {
+	if err == nil && sum.Cmp(q.Closing.ComputeTotal().BigInt()) != 0 {
 		err = fmt.Errorf("%w: the entries of heights %d to %d lead from %s to %s units, but the closing balance is %s",
-			ErrIncompleteStatement, heights.From, heights.To, q.Opening.Amount, sum, q.Closing.Amount)
+			ErrIncompleteStatement, heights.From, heights.To, q.Opening.ComputeTotal(), sum, q.Closing.ComputeTotal())
+	} else if err == nil && held.Cmp(q.Closing.Held.BigInt()) != 0 {
+		err = fmt.Errorf("%w: the holds of heights %d to %d lead from %s to %s held units, but the closing balance has %s",
+			ErrIncompleteStatement, heights.From, heights.To, q.Opening.Held, held, q.Closing.Held)
 	}
 	return summary, err
+}
+
+// addHeldChange adds to held what entry reserves, or subtracts the hold that it ends.
+func (q ReconciliationQuery) addHeldChange(entry *StatementEntry, held *big.Int) {
+	switch changed := entry.Payment.Hold; {
+	case changed == nil || changed.Payer != q.Address || changed.Asset != q.Asset || entry.Receipt.Result.Code != protocol.ResultSucceeded:
+	case entry.Payment.EndsHold():
+		held.Sub(held, changed.Amount.BigInt())
+	default:
+		held.Add(held, changed.Amount.BigInt())
+	}
 }
 
 // visitBlockEntries is visitStatement for the successful entries, from whole blocks, which no node can shorten.
@@ -114,7 +130,7 @@ func (c *Client) visitBlockEntries(ctx context.Context, address protocol.Address
 		if err != nil {
 			return err
 		}
-		entries, err := block.selectEntries(0, func(leg payment.Leg) bool { return leg.Debits(address) || leg.Credits(address) })
+		entries, err := block.selectEntries(0, func(contents payment.Payment) bool { return contents.Involves(address) })
 		for index := 0; index < len(entries) && err == nil; index++ {
 			err = visit(&entries[index])
 		}

@@ -31,6 +31,9 @@ func isAbsent(value []byte) bool { return value == nil }
 // are never removed, so conditions that a state meets were also met before it.
 func (d *dispatcher) listRefusalConditions(s *submission, code protocol.RefusalCode) (conditions []stateCondition) {
 	decoded, err := payment.Decode(s.transaction.Body())
+	if decoded.Kind == payment.KindReserve {
+		decoded.Legs = []payment.Leg{{From: &decoded.Hold.Payer, To: &decoded.Hold.Payee, Asset: decoded.Hold.Asset}} // Nodes admit it as they would this transfer.
+	}
 	switch {
 	case err != nil || len(decoded.Legs) == 0:
 		return nil

@@ -16,14 +16,20 @@ type balanceRow struct {
 	// Amount has the asset's decimal places. Units counts its smallest unit.
 	Amount string          `json:"amount"`
 	Units  protocol.Amount `json:"units"`
-	Height uint64          `json:"height"`
-	TimeMs uint64          `json:"block_time_ms"`
+	// Held is what holds reserve in addition to Amount, which can be spent.
+	Held      string          `json:"held"`
+	HeldUnits protocol.Amount `json:"held_units"`
+	Height    uint64          `json:"height"`
+	TimeMs    uint64          `json:"block_time_ms"`
 
 	IsFrozen bool `json:"is_frozen,omitempty"`
 	IsPaused bool `json:"is_paused,omitempty"`
 }
 
-func (r balanceRow) formatRestrictions() (text string) {
+func (r balanceRow) formatNotes() (text string) {
+	if !r.HeldUnits.IsZero() {
+		text += " (plus " + r.Held + " held)"
+	}
 	if r.IsFrozen {
 		text += " (balance frozen)"
 	}
@@ -53,7 +59,7 @@ func newBalanceCommand() *cobra.Command {
 		return printResult(command, map[string]any{"address": address, "balances": rows}, func(w io.Writer) {
 			fmt.Fprintln(w, "ASSET\tBALANCE\tHEIGHT\tBLOCK TIME")
 			for _, row := range rows {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%s%s\n", row.Asset, row.Amount, row.Height, formatUnixMs(row.TimeMs), row.formatRestrictions())
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s%s\n", row.Asset, row.Amount, row.Height, formatUnixMs(row.TimeMs), row.formatNotes())
 			}
 		})
 	})
@@ -86,6 +92,7 @@ func readBalances(command *cobra.Command, ledger *client.Client, address protoco
 		rows = append(rows, balanceRow{
 			Asset: assets[assetID].Code, AssetID: assetID,
 			Amount: balance.Amount.FormatDecimal(assets[assetID].Scale), Units: balance.Amount,
+			Held: balance.Held.FormatDecimal(assets[assetID].Scale), HeldUnits: balance.Held,
 			Height: balance.Block.Header.Height, TimeMs: balance.Block.Header.TimeMs,
 			IsFrozen: balance.IsFrozen, IsPaused: paused.Contains(assetID),
 		})

@@ -190,6 +190,8 @@ func loadCancelTarget(command *cobra.Command, ledger *client.Client, sender prot
 	switch {
 	case err != nil:
 		return details, false, err
+	case draft.Payment.EndsHold():
+		return details, false, newUsageError("--transaction ends a hold, so it can execute until the hold has ended or its expiry at %s", formatUnixMs(draft.Body.ExpiryMs))
 	case draft.Payment.Key.IsZero():
 		return details, false, newUsageError("--transaction has no idempotency key, so it can execute until its expiry at %s", formatUnixMs(draft.Body.ExpiryMs))
 	case draft.Payment.Account != sender:

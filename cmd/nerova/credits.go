@@ -24,12 +24,29 @@ func newCreditsCommand() *cobra.Command {
 			"\"credits\", which may be empty, and \"next\", the value of --from that resumes after it.",
 		Example: "  nerova credits nrv5c1e... --from 1207\n  nerova credits --accounts-file customers.txt --from 1207",
 	}
+	return setFollowAction(command, "credits", func(ledger *client.Client, query client.CreditQuery, printBatch printBatchFunc) error {
+		for batch, err := range ledger.StreamCredits(command.Context(), query) {
+			if err == nil {
+				err = printBatch(batch.Credits, batch.Next)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+type printBatchFunc func(entries []client.StatementEntry, next client.Position) error
+
+// setFollowAction makes command print the batches of follow as JSON lines, with their entries under listName.
+func setFollowAction(command *cobra.Command, listName string, follow func(*client.Client, client.CreditQuery, printBatchFunc) error) *cobra.Command {
 	var query client.CreditQuery
 	flags := command.Flags()
 	accountsPath := flags.String("accounts-file", "", "`file` with one address on each line")
 	from := flags.String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
 	flags.Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: follow the chain)")
-	flags.BoolVar(&query.UsesIndex, "use-index", false, "read one account's statement instead of whole blocks; a node can then omit a credit")
+	flags.BoolVar(&query.UsesIndex, "use-index", false, "read one account's statement instead of whole blocks; a node can then omit an entry")
 	network := setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
 		if query.From, err = parsePosition(*from); err != nil {
 			return err
@@ -39,15 +56,13 @@ func newCreditsCommand() *cobra.Command {
 			return newUsageError("there is no account, expected ADDRESS or --accounts-file")
 		}
 		assets := map[protocol.AssetID]protocol.Asset{}
-		for batch, err := range ledger.StreamCredits(command.Context(), query) {
-			if err == nil {
-				err = printCredits(command, ledger, batch, assets)
-			}
+		return suggestIndex(follow(ledger, query, func(entries []client.StatementEntry, next client.Position) error {
+			reports, err := describeEntries(command, ledger, entries, assets)
 			if err != nil {
-				return suggestIndex(err, query.UsesIndex)
+				return err
 			}
-		}
-		return nil
+			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{listName: reports, "next": formatPosition(next)})
+		}), query.UsesIndex)
 	})
 	network.isLongRunning = true
 	return command
@@ -101,18 +116,18 @@ func addAccounts(accounts map[protocol.Address]bool, texts []string) error {
 	return nil
 }
 
-// printCredits extends assets if the batch names one that it lacks.
-func printCredits(command *cobra.Command, ledger *client.Client, batch client.CreditBatch, assets map[protocol.AssetID]protocol.Asset) error {
-	credits := []committedReport{}
-	for _, entry := range batch.Credits {
+// describeEntries extends assets if an entry names one that it lacks.
+func describeEntries(command *cobra.Command, ledger *client.Client, entries []client.StatementEntry, assets map[protocol.AssetID]protocol.Asset) ([]committedReport, error) {
+	reports := []committedReport{}
+	for _, entry := range entries {
 		if entry.Payment.Legs = entry.MovedLegs; int(slices.Max(entry.Payment.ListAssets())) >= len(assets) {
 			current, err := fetchAssetsByID(command.Context(), ledger, client.WithHaltTolerance())
 			if err != nil {
-				return err
+				return nil, err
 			}
 			maps.Copy(assets, current)
 		}
-		credits = append(credits, committedReport{describeOutcome(entry.Receipt), describePayment(entry.Payment, assets)})
+		reports = append(reports, committedReport{describeOutcome(entry.Receipt), describePayment(entry.Payment, assets)})
 	}
-	return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"credits": credits, "next": formatPosition(batch.Next)})
+	return reports, nil
 }

@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -96,7 +97,7 @@ func generateDraftNonce(command *cobra.Command, ledger *client.Client, operation
 		if outcome := checkCanceledKey(command, ledger); outcome != nil {
 			return offline.GenerateRelease4KeyNonce(!errors.Is(outcome, errOnlyRelease4KeyCanceled)), nil
 		}
-	case flags.Changed(paymentIDFlag):
+	case flags.Changed(paymentIDFlag) && operation.Format().Version < record.Version:
 		key, keyError := parsePaymentID(command.Flag(paymentIDFlag).Value.String())
 		contents, decodeError := payment.DecodeOperation(operation, protocol.Address{})
 		if err := errors.Join(keyError, decodeError); err != nil || contents.Key != key {

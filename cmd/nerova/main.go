@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentPreRun = cancelOnHangup
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(
-		newTransferCommand(), newMintCommand(), newBurnCommand(), newCancelCommand(), newApprovalCommand(), newTransactionCommand(),
+		newTransferCommand(), newMintCommand(), newBurnCommand(), newCancelCommand(), newHoldCommand(), returnCommand.newCommand(""), newApprovalCommand(), newTransactionCommand(),
 		newBalanceCommand(), newStatementCommand(), newReconcileCommand(), newCreditsCommand(), newReceiptCommand(), newPaymentCommand(), newIdempotencyKeyCommand(),
 		newKeyCommand(), newAccountCommand(), newGovernanceCommand(),
 		newInitCommand(), newDescriptorCommand(), newGenesisCommand(), newPeerCommand(), newTokenCommand(), newCertificateCommand(),

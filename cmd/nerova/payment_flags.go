@@ -95,12 +95,18 @@ func (f *paymentFlags) parseTransfer(command *cobra.Command, ledger *client.Clie
 		return transfer, asset, err
 	}
 	asset = assets[transfer.Asset]
-	if transfer.Amount, err = protocol.ParseDecimal(f.amount, asset.Scale); err != nil {
-		err = newUsageError("--amount in %s: %w", asset.Code, err)
-	} else if transfer.Amount.IsZero() {
-		err = newUsageError("--amount is 0, expected a positive amount")
-	}
+	transfer.Amount, err = parsePositiveAmount("amount", f.amount, asset)
 	return transfer, asset, err
+}
+
+func parsePositiveAmount(flagName, text string, asset protocol.Asset) (protocol.Amount, error) {
+	amount, err := protocol.ParseDecimal(text, asset.Scale)
+	if err != nil {
+		err = newUsageError("--%s in %s: %w", flagName, asset.Code, err)
+	} else if amount.IsZero() {
+		err = newUsageError("--%s is 0, expected a positive amount", flagName)
+	}
+	return amount, err
 }
 
 // fetchAssets returns proven scales, or a node could multiply an amount by a power of ten.

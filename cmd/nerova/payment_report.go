@@ -20,6 +20,7 @@ type paymentReport struct {
 	PaymentID     string                  `json:"payment_id,omitempty"`
 	CreatedMs     uint64                  `json:"created_ms,omitempty"`
 	MessageDigest protocol.Hash           `json:"message_digest,omitzero"`
+	holdDetailsReport
 	controlReport
 }
 
@@ -64,6 +65,7 @@ type legReport struct {
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
 	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
 	report.PaymentID, report.CreatedMs, report.MessageDigest = decoded.ID, decoded.CreatedMs, decoded.MessageDigest
+	report.holdDetailsReport = describeHoldDetails(decoded, assets)
 	if migration := decoded.Migration; migration != nil {
 		report.Migration = &migrationReport{IsPartial: migration.IsPartial, ClosedKeys: []protocol.IdempotencyKey{}}
 		for _, series := range migration.PaidSeries {
@@ -76,7 +78,7 @@ func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protoc
 	if restriction := decoded.Restriction; restriction != nil {
 		report.Restriction = &restrictionReport{Holder: restriction.Holder, Asset: assets[restriction.Asset].Code, AssetID: restriction.Asset}
 	}
-	if len(decoded.Legs) == 0 {
+	if len(decoded.Legs) == 0 || decoded.EndsHold() {
 		report.Account = decoded.Account
 	}
 	for _, leg := range decoded.Legs {
@@ -104,6 +106,7 @@ func (r paymentReport) writeText(w io.Writer) {
 			fmt.Fprintf(w, "  to\t%s\n", leg.To)
 		}
 	}
+	r.holdDetailsReport.writeText(w)
 	if r.Reference != "" {
 		// Unquoted, a line break in the reference could forge an "Amount:" line.
 		fmt.Fprintf(w, "Reference:\t%q\n", r.Reference)

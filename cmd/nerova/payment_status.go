@@ -30,6 +30,7 @@ func newPaymentStatusCommand() *cobra.Command {
 			"  canceled  it is not paid and never will be\n" +
 			"  open      it is not paid, but a signed transaction that has not expired can still pay it\n" +
 			"  unknown   its --created-at is so old that the ledger may have dropped the record\n\n" +
+			"The ID of a hold has a status of 'nerova hold status', or with contents 'conflict'.\n" +
 			"The exit code is 0 for each of these. Pass the --created-at of a payment that has one.",
 		Example: "  nerova payment status --payer nrv5c1e... --payment-id rent-2027-01 --to nrv7d2a... --amount 900 --asset EUR",
 		Args:    cobra.NoArgs,

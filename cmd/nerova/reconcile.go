@@ -79,7 +79,7 @@ func saveBalanceProof(command *cobra.Command, account reconciliation.Account) er
 	if err != nil {
 		return err
 	}
-	amount, header := balance.Amount.FormatDecimal(account.Asset.Scale), balance.Block.Header
+	amount, header := balance.ComputeTotal().FormatDecimal(account.Asset.Scale), balance.Block.Header
 	return printResult(command, map[string]any{"amount": amount, "height": header.Height, "time_ms": header.TimeMs}, func(w io.Writer) {
 		fmt.Fprintf(w, "Stored:\t%s %s at height %d (%s)\n", amount, account.Asset.Code, header.Height, formatUnixMs(header.TimeMs))
 	})

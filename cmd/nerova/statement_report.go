@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 type statementReport struct {
@@ -23,7 +24,7 @@ type statementReport struct {
 	Next string `json:"next"`
 }
 
-// statementEntryReport has Legs only if it succeeded, so their sum is the change of the balance.
+// statementEntryReport has Legs only if it succeeded, so their sum is the change of the balance, held funds included.
 type statementEntryReport struct {
 	committedReport
 	AttemptedLegs  []legReport             `json:"attempted_legs,omitempty"`
@@ -62,6 +63,7 @@ func (r *statementReport) addPage(page *client.StatementPage, assets map[protoco
 func (r *statementReport) writeText(w io.Writer) {
 	fmt.Fprintln(w, "TIME\tPOSITION\tOPERATION\tRESULT\tAMOUNT\tCOUNTERPARTY\tREFERENCE\tPAYMENT ID OR KEY\tNOTE")
 	for _, entry := range r.Entries {
+		r.writeHoldLine(w, entry)
 		for _, leg := range entry.Legs {
 			r.writeLine(w, entry, "-"+leg.Amount+" "+leg.Asset, leg.From, leg.To)
 			r.writeLine(w, entry, "+"+leg.Amount+" "+leg.Asset, leg.To, leg.From)
@@ -77,6 +79,24 @@ func (r *statementReport) writeText(w io.Writer) {
 	} else {
 		fmt.Fprintf(w, "\nThe node lists no other entry from position %s through height %d, which 'nerova reconcile' checks. The next statement starts at %s.\n", r.From, r.ThroughHeight, r.Next)
 	}
+}
+
+// writeHoldLine writes what an operation on a hold does apart from its leg. Its amount has no sign, because it is no debit or credit.
+func (r *statementReport) writeHoldLine(w io.Writer, entry statementEntryReport) {
+	held := entry.Hold
+	if held == nil || entry.Kind == payment.KindSettle && r.Address == held.Payee {
+		return
+	}
+	text, counterparty := "end of hold of "+held.formatAmount(), &held.Payer
+	if entry.ResultCode != protocol.ResultSucceeded.String() {
+		text = "no change"
+	} else if entry.Kind == payment.KindReserve {
+		text = "hold of " + held.formatAmount()
+	}
+	if r.Address == held.Payer {
+		counterparty = &held.Payee
+	}
+	r.writeLine(w, entry, text, &r.Address, counterparty)
 }
 
 // writeLine writes one side of a leg, if account is that of the statement.

@@ -57,7 +57,9 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 	printNotice(command, "Submitting transaction "+transaction.ID().String())
 	contents := decodeContents(transaction.Body())
 	receipt, err := ledger.Submit(command.Context(), transaction, options...)
-	if err != nil {
+	if contents.Hold != nil {
+		return reportHoldSubmission(command, ledger, transaction, receipt, err)
+	} else if err != nil {
 		return explainMissingReceipt(transaction.ID(), contents.Key, err)
 	}
 	committed := client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}
@@ -76,7 +78,11 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 		}
 	}
 	saveReceiptOrWarn(command, ledger, committed)
-	return reportReceipt(command, receipt, contents)
+	outcome := reportReceipt(command, receipt, contents)
+	if receipt.Result.Code == protocol.ResultKeyConsumed && contents.Kind == "cancel" && contents.ID != "" {
+		return explainCancelOfHold(command, ledger, contents, outcome)
+	}
+	return outcome
 }
 
 // saveReceiptOrWarn returns no error, because an error exit would invite a second payment.
@@ -113,7 +119,9 @@ type submissionReport struct {
 // contents is zero if the transaction is not at hand, and duplicate may be nil.
 func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents payment.Payment, duplicate *duplicateReport) {
 	result := submissionReport{outcomeReport: describeOutcome(receipt), duplicateReport: duplicate, Receipt: codec.Encode(receipt)}
-	if !contents.Key.IsZero() {
+	if contents.EndsHold() {
+		contents.Key, result.PaymentID = protocol.IdempotencyKey{}, contents.ID
+	} else if !contents.Key.IsZero() {
 		result.PaymentID, result.Key, result.KeyAccount = contents.ID, contents.Key, contents.Account
 	}
 	if contents.NewSigners != nil {
@@ -142,6 +150,9 @@ func reportReceipt(command *cobra.Command, receipt *protocol.Receipt, contents p
 	if receipt.Result.Code == protocol.ResultAccountRequired && !contents.Key.IsZero() {
 		return newMissingSenderError(delegateReason, contents.Account)
 	}
+	if contents.EndsHold() {
+		contents.Key = protocol.IdempotencyKey{} // It belongs to the payer.
+	}
 	return convertResultCode(receipt.Result.Code, contents.Key)
 }
 
@@ -166,6 +177,8 @@ func convertResultCode(code protocol.ResultCode, key protocol.IdempotencyKey) er
 	case code == protocol.ResultMigrated:
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: its account now accepts only payment records; "+
 			"repeat the command, or create and sign the transaction file again, with the same payment ID or idempotency key", code)}
+	case holdFailures[code] != "":
+		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, holdFailures[code])}
 	case key.IsZero() || code == protocol.ResultKeyCanceled:
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s", code)}
 	default:

@@ -20,6 +20,9 @@ func newTransactionCreateCommand() *cobra.Command {
 		newPaymentDraftCommand(protocol.KindBurn, "burn", ""),
 		newSettlementDraftCommand(), newCancelDraftCommand(), newSetSignersDraftCommand(), newMigrateDraftCommand(),
 	)
+	for _, description := range append(slices.Clip(holdCommands), returnCommand) {
+		command.AddCommand(description.newDraftCommand())
+	}
 	for _, description := range issuerCommands {
 		command.AddCommand(description.newDraftCommand())
 	}
@@ -152,7 +155,7 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 // checkRecordedDraft finds the failures that depend only on the accounts, before anybody signs.
 func checkRecordedDraft(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
 	contents := draft.Payment
-	if !contents.HasRecordFormat {
+	if !contents.HasRecordFormat || contents.EndsHold() {
 		return nil
 	} else if contents.ID != "" {
 		if err := checkMigrated(command, ledger, contents.ListAuthorizingAccounts()...); err != nil {

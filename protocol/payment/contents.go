@@ -37,6 +37,9 @@ func (p Payment) HasSameContents(other Payment) bool {
 	if p.ID != "" && other.ID != "" && p.ID != other.ID || p.HasRecordFormat && other.HasRecordFormat && p.MessageDigest != other.MessageDigest {
 		return false
 	}
+	if p.Kind == other.Kind && !p.hasSameHoldOrOriginal(other) {
+		return false
+	}
 	unmatched := slices.Clone(other.Legs)
 	for _, leg := range p.Legs {
 		index := slices.IndexFunc(unmatched, leg.isEqual)

@@ -68,3 +68,13 @@ func (p Payment) buildReturn() hold.Return {
 		Transfer: protocol.Transfer{To: *leg.To, Asset: leg.Asset, Amount: leg.Amount}, Original: *p.Original, Reason: p.Reason, Details: label.BuildDetails(),
 	}
 }
+
+// hasSameHoldOrOriginal requires that other has the kind of p. It ignores the deadline of a reservation.
+func (p Payment) hasSameHoldOrOriginal(other Payment) bool {
+	if p.Hold == nil {
+		return p.Original == nil || *p.Original == *other.Original && p.Reason == other.Reason
+	}
+	held := *p.Hold
+	held.DeadlineMs = other.Hold.DeadlineMs
+	return held == *other.Hold
+}

@@ -27,6 +27,7 @@ var limitedPaths = []string{
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure, nerovav1connect.LedgerServiceGetStatementProcedure, nerovav1connect.LedgerServiceStreamBlocksProcedure,
 	nerovav1connect.LedgerServiceGetBalancesProcedure, nerovav1connect.LedgerServiceGetGenesisProcedure, nerovav1connect.LedgerServiceGetTransitionsProcedure,
 	nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure, nerovav1connect.LedgerServiceGetPaymentStatusProcedure,
+	nerovav1connect.LedgerServiceGetHoldProcedure,
 }
 
 // getPublicStateKeys includes the zero key, which clients read to obtain the latest header.
@@ -82,7 +83,7 @@ func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int
 		decoded, err := payment.Decode(transaction.Body())
 		if err != nil {
 			continue // Admission refuses this one too, and knows whether its format is inactive or malformed.
-		} else if decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || slices.ContainsFunc(decoded.Legs, isExcluded) {
+		} else if decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || !decoded.EndsHold() && slices.ContainsFunc(decoded.Legs, isExcluded) {
 			refusals = append(refusals, nodeinfo.Outcome{Index: index, Refusal: errDeniedTransaction})
 			continue
 		}
@@ -97,6 +98,10 @@ func countMaxEntries(transaction *protocol.Transaction, decoded *payment.Payment
 	switch {
 	case decoded.Migration != nil:
 		count = 1 + len(decoded.Migration.PaidSeries)
+	case decoded.EndsHold():
+		return count
+	case decoded.Hold != nil:
+		count = 2
 	case len(decoded.Legs) == 0:
 		count = 1
 	case decoded.HasRecordFormat && decoded.ID == "":
@@ -131,7 +136,7 @@ func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 			return nil
 		}
 		for asset := range assetCount {
-			if key == protocol.ComputeBalanceKey(address, asset) {
+			if balanceKey := protocol.ComputeBalanceKey(address, asset); key == balanceKey || key == protocol.FindHeldKey(balanceKey) {
 				return nil
 			}
 		}
@@ -139,16 +144,16 @@ func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 	return newLimitError("state key " + key.String())
 }
 
-// encodeProof gives a limited token only the entry of key and the payment record beside it, which proves nothing.
+// encodeProof gives a limited token only the entry of key and the payment record or held amount beside it, which proves nothing.
 // A leaf holds other accounts' balances, and the hash of a sibling lets anyone test a guess of them.
 func (c *credential) encodeProof(proof *trie.Proof, key protocol.Hash) []byte {
 	if !c.isLimited() {
 		return codec.Encode(proof)
 	}
 	var redacted trie.Proof
-	recordKey := record.FindStateKey(key)
+	recordKey, heldKey := record.FindStateKey(key), protocol.FindHeldKey(key)
 	for entry := range proof.Leaf.All() {
-		if entry.Key == key || entry.Key == recordKey {
+		if entry.Key == key || entry.Key == recordKey || entry.Key == heldKey {
 			redacted.Leaf = redacted.Leaf.Append(entry)
 		}
 	}

@@ -64,7 +64,7 @@ func (s *service) readTransactions(ctx context.Context, header protocol.Header) 
 	return transactions, nil
 }
 
-// isParty reports whether a committed transaction acts for, debits, credits or freezes one of the token's accounts.
+// isParty reports whether a committed transaction acts for, debits, credits or freezes one of the token's accounts, or concerns one of their holds.
 func (c *credential) isParty(encoded []byte) bool {
 	transaction, err := protocol.DecodeTransaction(encoded)
 	if err != nil {
@@ -77,5 +77,6 @@ func (c *credential) isParty(encoded []byte) bool {
 func (c *credential) isPartyTo(decoded *payment.Payment) bool {
 	isOwn := func(address *protocol.Address) bool { return address != nil && c.Accounts.Permits(*address) }
 	return isOwn(&decoded.Account) || (decoded.Restriction != nil && isOwn(decoded.Restriction.Holder)) ||
+		(decoded.Hold != nil && slices.ContainsFunc(decoded.Hold.ListParties(), c.Accounts.Permits)) ||
 		slices.ContainsFunc(decoded.Legs, func(leg payment.Leg) bool { return isOwn(leg.From) || isOwn(leg.To) })
 }

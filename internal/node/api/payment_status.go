@@ -69,6 +69,9 @@ func encodePaymentStatus(contents payment.Payment, keys []payment.AccountKey, pr
 		}
 	}
 	status, _ := contents.DecideStatus(stored, func(key payment.AccountKey) keyed.Status { return statuses[key] })
+	if status.IsHold() {
+		status = payment.FindHoldStatus(&stored, header.TimeMs)
+	}
 	policy, err := codec.Decode(proven.values[len(keys)], protocol.ReadPaymentPolicy)
 	if contents.NeedsWatermark(status, stored) && policy.IsTooOld(contents.CreatedMs, header.TimeMs) {
 		status = payment.StatusUnknown

@@ -40,6 +40,7 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceGetBalancesProcedure:      {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetPaymentStatusProcedure: {scopes: credentials.ScopeRead, isPage: true, readClass: paymentReads},
+	nerovav1connect.LedgerServiceGetHoldProcedure:          {scopes: credentials.ScopeRead, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetStateProcedure:         {scopes: credentials.ScopeRead, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes, readClass: paymentReads},
 	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true, readClass: paymentReads},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -13,9 +14,10 @@ import (
 
 // provenValue is a state value, nil if absent, with its proof.
 type provenValue struct {
-	value  []byte
-	height uint64
-	proof  *nerovav1.StateProof
+	// held is the value of the held amount beside the key, which only a balance can have.
+	value, held []byte
+	height      uint64
+	proof       *nerovav1.StateProof
 }
 
 func limitHeightWait(ctx context.Context, minHeight uint64) (context.Context, context.CancelFunc) {
@@ -34,7 +36,7 @@ func (s *service) proveKey(ctx context.Context, key protocol.Hash, minHeight uin
 	}
 	value, err := proof.Verify(block.Header.StateRoot, key)
 	return provenValue{
-		value: value, height: block.Header.Height,
+		value: value, held: proof.Leaf.FindValue(new(protocol.FindHeldKey(key))), height: block.Header.Height,
 		proof: &nerovav1.StateProof{Proof: getCall(ctx).encodeProof(proof, key), CertifiedHeader: codec.Encode(block)},
 	}, s.convertError(ctx, err)
 }
@@ -47,7 +49,9 @@ type provenValues struct {
 	values, proofs [][]byte
 	// records holds the value of the payment record beside each key, which only a key range can have.
 	records [][]byte
-	block   *protocol.CertifiedHeader
+	// held is as in provenValue.
+	held  [][]byte
+	block *protocol.CertifiedHeader
 }
 
 // proveKeys is proveKey for as many of keys as fit maxProofsSize, and at least one.
@@ -61,6 +65,7 @@ func (s *service) proveKeys(ctx context.Context, keys []protocol.Hash, minHeight
 		value, err = proofs[index].Verify(block.Header.StateRoot, keys[index])
 		proven.values, proven.proofs = append(proven.values, value), append(proven.proofs, getCall(ctx).encodeProof(proofs[index], keys[index]))
 		proven.records = append(proven.records, proofs[index].Leaf.FindValue(new(record.FindStateKey(keys[index]))))
+		proven.held = append(proven.held, proofs[index].Leaf.FindValue(new(protocol.FindHeldKey(keys[index]))))
 		size += len(proven.proofs[index])
 	}
 	return proven, s.convertError(ctx, err)
@@ -87,10 +92,11 @@ func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRe
 		return nil, err
 	}
 	amount, err := protocol.DecodeBalance(proven.value)
-	if err != nil {
+	held, heldError := protocol.DecodeBalance(proven.held)
+	if err = cmp.Or(err, heldError); err != nil {
 		return nil, s.convertError(ctx, err)
 	}
-	return &nerovav1.GetBalanceResponse{Amount: amount.String(), Height: proven.height, Proof: proven.proof}, nil
+	return &nerovav1.GetBalanceResponse{Amount: amount.String(), HeldAmount: held.String(), Height: proven.height, Proof: proven.proof}, nil
 }
 
 const maxBalanceCount = 256
@@ -115,12 +121,13 @@ func (s *service) GetBalances(ctx context.Context, request *nerovav1.GetBalances
 		return nil, err
 	}
 	response := &nerovav1.GetBalancesResponse{Proofs: proven.proofs, Height: proven.block.Header.Height, CertifiedHeader: codec.Encode(proven.block)}
-	for _, value := range proven.values {
+	for index, value := range proven.values {
 		amount, err := protocol.DecodeBalance(value)
-		if err != nil {
+		held, heldError := protocol.DecodeBalance(proven.held[index])
+		if err = cmp.Or(err, heldError); err != nil {
 			return nil, s.convertError(ctx, err)
 		}
-		response.Amounts = append(response.Amounts, amount.String())
+		response.Amounts, response.HeldAmounts = append(response.Amounts, amount.String()), append(response.HeldAmounts, held.String())
 	}
 	return response, nil
 }

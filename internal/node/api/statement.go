@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"math"
 	"time"
 
@@ -118,15 +119,16 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		}
 		message := &nerovav1.StatementEntry{
 			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(buffer, 0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
-			PaymentId: decoded.ID, CreatedMs: decoded.CreatedMs,
+			PaymentId: decoded.ID, CreatedMs: decoded.CreatedMs, MessageDigest: formatOptionalHash(decoded.MessageDigest),
+			Hold: encodeHold(decoded.Hold), Preimage: hex.EncodeToString(decoded.Preimage), Reason: decoded.Reason,
 		}
 		if entry.Receipt.Result.Code == protocol.ResultSucceeded {
 			message.Legs = encodeLegs(decoded.Legs)
 		} else {
 			message.AttemptedLegs = encodeLegs(decoded.Legs)
 		}
-		if decoded.MessageDigest != (protocol.Hash{}) {
-			message.MessageDigest = decoded.MessageDigest.String()
+		if decoded.Original != nil {
+			message.OriginalPaymentId = decoded.Original.ID
 		}
 		if !decoded.Key.IsZero() {
 			message.IdempotencyKey = decoded.Key.String()

@@ -39,7 +39,7 @@ type Account struct {
 // Period covers the block times from StartMs up to, and excluding, EndMs. An EndMs of 0 includes the latest block.
 type Period struct{ StartMs, EndMs uint64 }
 
-// Report sums up a period. Amounts have the asset's decimal places.
+// Report sums up a period. Amounts have the asset's decimal places, and balances include what is held.
 type Report struct {
 	Since         string `json:"since"`
 	Until         string `json:"until"`
@@ -109,7 +109,7 @@ func (a Account) writeMovements(ctx context.Context, query client.Reconciliation
 	if query.Opening.Block != nil {
 		report.OpeningProofHeight = query.Opening.Block.Header.Height
 	}
-	opening, credits, debits := query.Opening.Amount.BigInt(), new(big.Int), new(big.Int)
+	opening, credits, debits := query.Opening.ComputeTotal().BigInt(), new(big.Int), new(big.Int)
 	closing := opening
 	statementCount, err := a.Ledger.Reconcile(ctx, query, func(movement client.Movement) error {
 		switch timeMs := movement.Entry.Receipt.Block.Header.TimeMs; {

@@ -139,10 +139,12 @@ func (x *GetBalanceRequest) GetMinHeight() uint64 {
 
 type GetBalanceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A decimal count of the asset's smallest unit.
-	Amount        string      `protobuf:"bytes,1,opt,name=amount,proto3" json:"amount,omitempty"`
-	Height        uint64      `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Proof         *StateProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// A decimal count of the asset's smallest unit, which the account can spend.
+	Amount string      `protobuf:"bytes,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Height uint64      `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Proof  *StateProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// What the account's holds reserve in addition, which the proof covers too. Releases before 6 lack this field.
+	HeldAmount    string `protobuf:"bytes,4,opt,name=held_amount,json=heldAmount,proto3" json:"held_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *GetBalanceResponse) GetProof() *StateProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetBalanceResponse) GetHeldAmount() string {
+	if x != nil {
+		return x.HeldAmount
+	}
+	return ""
 }
 
 type GetBalancesRequest struct {
@@ -278,8 +287,10 @@ type GetBalancesResponse struct {
 	Height uint64   `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// A CertifiedHeader.
 	CertifiedHeader []byte `protobuf:"bytes,4,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each of amounts, as in GetBalanceResponse.
+	HeldAmounts   []string `protobuf:"bytes,5,rep,name=held_amounts,json=heldAmounts,proto3" json:"held_amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBalancesResponse) Reset() {
@@ -336,6 +347,13 @@ func (x *GetBalancesResponse) GetHeight() uint64 {
 func (x *GetBalancesResponse) GetCertifiedHeader() []byte {
 	if x != nil {
 		return x.CertifiedHeader
+	}
+	return nil
+}
+
+func (x *GetBalancesResponse) GetHeldAmounts() []string {
+	if x != nil {
+		return x.HeldAmounts
 	}
 	return nil
 }
@@ -1096,23 +1114,26 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\basset_id\x18\x02 \x01(\rR\aassetId\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"q\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"\x92\x01\n" +
 	"\x12GetBalanceResponse\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12+\n" +
-	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"\x94\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\x12\x1f\n" +
+	"\vheld_amount\x18\x04 \x01(\tR\n" +
+	"heldAmount\"\x94\x01\n" +
 	"\x12GetBalancesRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12$\n" +
 	"\x0efirst_asset_id\x18\x02 \x01(\rR\ffirstAssetId\x12\x1f\n" +
 	"\vasset_count\x18\x03 \x01(\rR\n" +
 	"assetCount\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x04 \x01(\x04R\tminHeight\"\x8a\x01\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\"\xad\x01\n" +
 	"\x13GetBalancesResponse\x12\x18\n" +
 	"\aamounts\x18\x01 \x03(\tR\aamounts\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12)\n" +
-	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"B\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\x12!\n" +
+	"\fheld_amounts\x18\x05 \x03(\tR\vheldAmounts\"B\n" +
 	"\x0fGetStateRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +

@@ -24,7 +24,7 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x17nerova/v1/payment.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto\x1a\x18nerova/v1/timeline.proto2\xed\v\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x14nerova/v1/hold.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x17nerova/v1/payment.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto\x1a\x18nerova/v1/timeline.proto2\xb4\f\n" +
 	"\rLedgerService\x12B\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\"\x03\x90\x02\x02\x12Q\n" +
 	"\vSubmitBatch\x12\x1d.nerova.v1.SubmitBatchRequest\x1a\x1e.nerova.v1.SubmitBatchResponse\"\x03\x90\x02\x02\x12A\n" +
@@ -37,7 +37,8 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\tGetAssets\x12\x1b.nerova.v1.GetAssetsRequest\x1a\x1c.nerova.v1.GetAssetsResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\bGetState\x12\x1a.nerova.v1.GetStateRequest\x1a\x1b.nerova.v1.GetStateResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x0eGetKeyStatuses\x12 .nerova.v1.GetKeyStatusesRequest\x1a!.nerova.v1.GetKeyStatusesResponse\"\x03\x90\x02\x01\x12`\n" +
-	"\x10GetPaymentStatus\x12\".nerova.v1.GetPaymentStatusRequest\x1a#.nerova.v1.GetPaymentStatusResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\x10GetPaymentStatus\x12\".nerova.v1.GetPaymentStatusRequest\x1a#.nerova.v1.GetPaymentStatusResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\aGetHold\x12\x19.nerova.v1.GetHoldRequest\x1a\x1a.nerova.v1.GetHoldResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.nerova.v1.StreamBlocksRequest\x1a\x1f.nerova.v1.StreamBlocksResponse0\x01\x12T\n" +
 	"\fGetStatement\x12\x1e.nerova.v1.GetStatementRequest\x1a\x1f.nerova.v1.GetStatementResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
@@ -59,31 +60,33 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*GetStateRequest)(nil),          // 8: nerova.v1.GetStateRequest
 	(*GetKeyStatusesRequest)(nil),    // 9: nerova.v1.GetKeyStatusesRequest
 	(*GetPaymentStatusRequest)(nil),  // 10: nerova.v1.GetPaymentStatusRequest
-	(*StreamBlocksRequest)(nil),      // 11: nerova.v1.StreamBlocksRequest
-	(*GetStatementRequest)(nil),      // 12: nerova.v1.GetStatementRequest
-	(*GetGenesisRequest)(nil),        // 13: nerova.v1.GetGenesisRequest
-	(*GetTransitionsRequest)(nil),    // 14: nerova.v1.GetTransitionsRequest
-	(*GetStatusRequest)(nil),         // 15: nerova.v1.GetStatusRequest
-	(*GetTimelineRequest)(nil),       // 16: nerova.v1.GetTimelineRequest
-	(*GetUpgradeStatusRequest)(nil),  // 17: nerova.v1.GetUpgradeStatusRequest
-	(*SubmitResponse)(nil),           // 18: nerova.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil),      // 19: nerova.v1.SubmitBatchResponse
-	(*SettleResponse)(nil),           // 20: nerova.v1.SettleResponse
-	(*WaitForReceiptsResponse)(nil),  // 21: nerova.v1.WaitForReceiptsResponse
-	(*GetHeartbeatResponse)(nil),     // 22: nerova.v1.GetHeartbeatResponse
-	(*GetBalanceResponse)(nil),       // 23: nerova.v1.GetBalanceResponse
-	(*GetBalancesResponse)(nil),      // 24: nerova.v1.GetBalancesResponse
-	(*GetAssetsResponse)(nil),        // 25: nerova.v1.GetAssetsResponse
-	(*GetStateResponse)(nil),         // 26: nerova.v1.GetStateResponse
-	(*GetKeyStatusesResponse)(nil),   // 27: nerova.v1.GetKeyStatusesResponse
-	(*GetPaymentStatusResponse)(nil), // 28: nerova.v1.GetPaymentStatusResponse
-	(*StreamBlocksResponse)(nil),     // 29: nerova.v1.StreamBlocksResponse
-	(*GetStatementResponse)(nil),     // 30: nerova.v1.GetStatementResponse
-	(*GetGenesisResponse)(nil),       // 31: nerova.v1.GetGenesisResponse
-	(*GetTransitionsResponse)(nil),   // 32: nerova.v1.GetTransitionsResponse
-	(*GetStatusResponse)(nil),        // 33: nerova.v1.GetStatusResponse
-	(*GetTimelineResponse)(nil),      // 34: nerova.v1.GetTimelineResponse
-	(*GetUpgradeStatusResponse)(nil), // 35: nerova.v1.GetUpgradeStatusResponse
+	(*GetHoldRequest)(nil),           // 11: nerova.v1.GetHoldRequest
+	(*StreamBlocksRequest)(nil),      // 12: nerova.v1.StreamBlocksRequest
+	(*GetStatementRequest)(nil),      // 13: nerova.v1.GetStatementRequest
+	(*GetGenesisRequest)(nil),        // 14: nerova.v1.GetGenesisRequest
+	(*GetTransitionsRequest)(nil),    // 15: nerova.v1.GetTransitionsRequest
+	(*GetStatusRequest)(nil),         // 16: nerova.v1.GetStatusRequest
+	(*GetTimelineRequest)(nil),       // 17: nerova.v1.GetTimelineRequest
+	(*GetUpgradeStatusRequest)(nil),  // 18: nerova.v1.GetUpgradeStatusRequest
+	(*SubmitResponse)(nil),           // 19: nerova.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil),      // 20: nerova.v1.SubmitBatchResponse
+	(*SettleResponse)(nil),           // 21: nerova.v1.SettleResponse
+	(*WaitForReceiptsResponse)(nil),  // 22: nerova.v1.WaitForReceiptsResponse
+	(*GetHeartbeatResponse)(nil),     // 23: nerova.v1.GetHeartbeatResponse
+	(*GetBalanceResponse)(nil),       // 24: nerova.v1.GetBalanceResponse
+	(*GetBalancesResponse)(nil),      // 25: nerova.v1.GetBalancesResponse
+	(*GetAssetsResponse)(nil),        // 26: nerova.v1.GetAssetsResponse
+	(*GetStateResponse)(nil),         // 27: nerova.v1.GetStateResponse
+	(*GetKeyStatusesResponse)(nil),   // 28: nerova.v1.GetKeyStatusesResponse
+	(*GetPaymentStatusResponse)(nil), // 29: nerova.v1.GetPaymentStatusResponse
+	(*GetHoldResponse)(nil),          // 30: nerova.v1.GetHoldResponse
+	(*StreamBlocksResponse)(nil),     // 31: nerova.v1.StreamBlocksResponse
+	(*GetStatementResponse)(nil),     // 32: nerova.v1.GetStatementResponse
+	(*GetGenesisResponse)(nil),       // 33: nerova.v1.GetGenesisResponse
+	(*GetTransitionsResponse)(nil),   // 34: nerova.v1.GetTransitionsResponse
+	(*GetStatusResponse)(nil),        // 35: nerova.v1.GetStatusResponse
+	(*GetTimelineResponse)(nil),      // 36: nerova.v1.GetTimelineResponse
+	(*GetUpgradeStatusResponse)(nil), // 37: nerova.v1.GetUpgradeStatusResponse
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.LedgerService.Submit:input_type -> nerova.v1.SubmitRequest
@@ -97,33 +100,35 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	8,  // 8: nerova.v1.LedgerService.GetState:input_type -> nerova.v1.GetStateRequest
 	9,  // 9: nerova.v1.LedgerService.GetKeyStatuses:input_type -> nerova.v1.GetKeyStatusesRequest
 	10, // 10: nerova.v1.LedgerService.GetPaymentStatus:input_type -> nerova.v1.GetPaymentStatusRequest
-	11, // 11: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
-	12, // 12: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
-	13, // 13: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
-	14, // 14: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
-	15, // 15: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	16, // 16: nerova.v1.LedgerService.GetTimeline:input_type -> nerova.v1.GetTimelineRequest
-	17, // 17: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
-	18, // 18: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
-	19, // 19: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
-	20, // 20: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
-	21, // 21: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
-	22, // 22: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
-	23, // 23: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
-	24, // 24: nerova.v1.LedgerService.GetBalances:output_type -> nerova.v1.GetBalancesResponse
-	25, // 25: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
-	26, // 26: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
-	27, // 27: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
-	28, // 28: nerova.v1.LedgerService.GetPaymentStatus:output_type -> nerova.v1.GetPaymentStatusResponse
-	29, // 29: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
-	30, // 30: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
-	31, // 31: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
-	32, // 32: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
-	33, // 33: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
-	34, // 34: nerova.v1.LedgerService.GetTimeline:output_type -> nerova.v1.GetTimelineResponse
-	35, // 35: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
-	18, // [18:36] is the sub-list for method output_type
-	0,  // [0:18] is the sub-list for method input_type
+	11, // 11: nerova.v1.LedgerService.GetHold:input_type -> nerova.v1.GetHoldRequest
+	12, // 12: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
+	13, // 13: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
+	14, // 14: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
+	15, // 15: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
+	16, // 16: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	17, // 17: nerova.v1.LedgerService.GetTimeline:input_type -> nerova.v1.GetTimelineRequest
+	18, // 18: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
+	19, // 19: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
+	20, // 20: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
+	21, // 21: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
+	22, // 22: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
+	23, // 23: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
+	24, // 24: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
+	25, // 25: nerova.v1.LedgerService.GetBalances:output_type -> nerova.v1.GetBalancesResponse
+	26, // 26: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
+	27, // 27: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
+	28, // 28: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
+	29, // 29: nerova.v1.LedgerService.GetPaymentStatus:output_type -> nerova.v1.GetPaymentStatusResponse
+	30, // 30: nerova.v1.LedgerService.GetHold:output_type -> nerova.v1.GetHoldResponse
+	31, // 31: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
+	32, // 32: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
+	33, // 33: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
+	34, // 34: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
+	35, // 35: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
+	36, // 36: nerova.v1.LedgerService.GetTimeline:output_type -> nerova.v1.GetTimelineResponse
+	37, // 37: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
+	19, // [19:38] is the sub-list for method output_type
+	0,  // [0:19] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -135,6 +140,7 @@ func file_nerova_v1_ledger_proto_init() {
 		return
 	}
 	file_nerova_v1_chain_proto_init()
+	file_nerova_v1_hold_proto_init()
 	file_nerova_v1_idempotency_proto_init()
 	file_nerova_v1_payment_proto_init()
 	file_nerova_v1_statement_proto_init()

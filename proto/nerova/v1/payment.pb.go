@@ -122,7 +122,8 @@ func (x *GetPaymentStatusRequest) GetCreatedMs() uint64 {
 type GetPaymentStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "paid", "conflict" (paid with other contents), "consumed" (paid in an earlier format, which stores no
-	// contents), "canceled", "open", or "unknown" (too old). A token that excludes the payer must cover
+	// contents), "canceled", "open", or "unknown" (too old). Without legs, the ID of a hold has a status of
+	// GetHoldResponse. A token that excludes the payer must cover
 	// another account of the legs, and gets "unknown" unless the status is "paid".
 	Status string `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The height of the payment or the cancel that wrote the ID's record, or 0.

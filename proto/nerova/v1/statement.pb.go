@@ -314,9 +314,10 @@ type StatementEntry struct {
 	// The result_codes "already_paid", "payment_conflict" and "key_consumed" mean that an earlier
 	// payment with the same payment_id or idempotency_key succeeded, so this copy moved nothing.
 	Receipt *Receipt `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// transfer, mint, burn or settlement.
+	// transfer, mint, burn, burn_frozen, settlement, return, or for a hold: reserve, settle, reject or expire.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	// What the transaction moved. Empty unless the result_code is "succeeded".
+	// What the transaction moved. Empty unless the result_code is "succeeded". Held funds still belong to the
+	// payer, so of the operations on a hold only a settle has a leg.
 	Legs      []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// What a transaction with any other result_code would have moved.
@@ -327,8 +328,16 @@ type StatementEntry struct {
 	PaymentId     string `protobuf:"bytes,8,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	MessageDigest string `protobuf:"bytes,9,opt,name=message_digest,json=messageDigest,proto3" json:"message_digest,omitempty"`
 	CreatedMs     uint64 `protobuf:"varint,10,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The hold that the transaction begins or ends. payment_id, reference and message_digest are then its own.
+	Hold *Hold `protobuf:"bytes,11,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Hexadecimal, in the settle of a hold with a hash lock.
+	Preimage string `protobuf:"bytes,12,opt,name=preimage,proto3" json:"preimage,omitempty"`
+	// In a reject or a return.
+	Reason string `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The ID of the payment that a return repays.
+	OriginalPaymentId string `protobuf:"bytes,14,opt,name=original_payment_id,json=originalPaymentId,proto3" json:"original_payment_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatementEntry) Reset() {
@@ -431,6 +440,34 @@ func (x *StatementEntry) GetCreatedMs() uint64 {
 	return 0
 }
 
+func (x *StatementEntry) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *StatementEntry) GetPreimage() string {
+	if x != nil {
+		return x.Preimage
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetOriginalPaymentId() string {
+	if x != nil {
+		return x.OriginalPaymentId
+	}
+	return ""
+}
+
 type Leg struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in a mint.
@@ -506,7 +543,7 @@ var File_nerova_v1_statement_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\n" +
-	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\xaa\x02\n" +
+	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x14nerova/v1/hold.proto\x1a\x1anerova/v1/submission.proto\"\xaa\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
@@ -535,7 +572,7 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12)\n" +
 	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x123\n" +
-	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\xfb\x02\n" +
+	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\x84\x04\n" +
 	"\x0eStatementEntry\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.nerova.v1.ReceiptR\areceipt\x12\x12\n" +
@@ -549,7 +586,11 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\x0emessage_digest\x18\t \x01(\tR\rmessageDigest\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\n" +
-	" \x01(\x04R\tcreatedMs\"\\\n" +
+	" \x01(\x04R\tcreatedMs\x12#\n" +
+	"\x04hold\x18\v \x01(\v2\x0f.nerova.v1.HoldR\x04hold\x12\x1a\n" +
+	"\bpreimage\x18\f \x01(\tR\bpreimage\x12\x16\n" +
+	"\x06reason\x18\r \x01(\tR\x06reason\x12.\n" +
+	"\x13original_payment_id\x18\x0e \x01(\tR\x11originalPaymentId\"\\\n" +
 	"\x03Leg\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x19\n" +
@@ -576,6 +617,7 @@ var file_nerova_v1_statement_proto_goTypes = []any{
 	(*StatementEntry)(nil),       // 3: nerova.v1.StatementEntry
 	(*Leg)(nil),                  // 4: nerova.v1.Leg
 	(*Receipt)(nil),              // 5: nerova.v1.Receipt
+	(*Hold)(nil),                 // 6: nerova.v1.Hold
 }
 var file_nerova_v1_statement_proto_depIdxs = []int32{
 	2, // 0: nerova.v1.GetStatementResponse.blocks:type_name -> nerova.v1.StatementBlock
@@ -583,11 +625,12 @@ var file_nerova_v1_statement_proto_depIdxs = []int32{
 	5, // 2: nerova.v1.StatementEntry.receipt:type_name -> nerova.v1.Receipt
 	4, // 3: nerova.v1.StatementEntry.legs:type_name -> nerova.v1.Leg
 	4, // 4: nerova.v1.StatementEntry.attempted_legs:type_name -> nerova.v1.Leg
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: nerova.v1.StatementEntry.hold:type_name -> nerova.v1.Hold
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_statement_proto_init() }
@@ -595,6 +638,7 @@ func file_nerova_v1_statement_proto_init() {
 	if File_nerova_v1_statement_proto != nil {
 		return
 	}
+	file_nerova_v1_hold_proto_init()
 	file_nerova_v1_submission_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

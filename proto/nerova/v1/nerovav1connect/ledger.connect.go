@@ -62,6 +62,8 @@ const (
 	// LedgerServiceGetPaymentStatusProcedure is the fully-qualified name of the LedgerService's
 	// GetPaymentStatus RPC.
 	LedgerServiceGetPaymentStatusProcedure = "/nerova.v1.LedgerService/GetPaymentStatus"
+	// LedgerServiceGetHoldProcedure is the fully-qualified name of the LedgerService's GetHold RPC.
+	LedgerServiceGetHoldProcedure = "/nerova.v1.LedgerService/GetHold"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
 	// StreamBlocks RPC.
 	LedgerServiceStreamBlocksProcedure = "/nerova.v1.LedgerService/StreamBlocks"
@@ -108,6 +110,8 @@ type LedgerServiceClient interface {
 	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
 	// GetPaymentStatus returns the status of a payment ID with its proofs. It needs no history. Releases before 6 lack it.
 	GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error)
+	// GetHold returns a hold and its status with their proof. It needs no history. Releases before 6 lack it.
+	GetHold(context.Context, *v1.GetHoldRequest) (*v1.GetHoldResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -211,6 +215,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getHold: connect.NewClient[v1.GetHoldRequest, v1.GetHoldResponse](
+			httpClient,
+			baseURL+LedgerServiceGetHoldProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetHold")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamBlocksProcedure,
@@ -275,6 +286,7 @@ type ledgerServiceClient struct {
 	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
 	getKeyStatuses   *connect.Client[v1.GetKeyStatusesRequest, v1.GetKeyStatusesResponse]
 	getPaymentStatus *connect.Client[v1.GetPaymentStatusRequest, v1.GetPaymentStatusResponse]
+	getHold          *connect.Client[v1.GetHoldRequest, v1.GetHoldResponse]
 	streamBlocks     *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
@@ -379,6 +391,15 @@ func (c *ledgerServiceClient) GetPaymentStatus(ctx context.Context, req *v1.GetP
 	return nil, err
 }
 
+// GetHold calls nerova.v1.LedgerService.GetHold.
+func (c *ledgerServiceClient) GetHold(ctx context.Context, req *v1.GetHoldRequest) (*v1.GetHoldResponse, error) {
+	response, err := c.getHold.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamBlocks calls nerova.v1.LedgerService.StreamBlocks.
 func (c *ledgerServiceClient) StreamBlocks(ctx context.Context, req *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error) {
 	return c.streamBlocks.CallServerStream(ctx, connect.NewRequest(req))
@@ -462,6 +483,8 @@ type LedgerServiceHandler interface {
 	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
 	// GetPaymentStatus returns the status of a payment ID with its proofs. It needs no history. Releases before 6 lack it.
 	GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error)
+	// GetHold returns a hold and its status with their proof. It needs no history. Releases before 6 lack it.
+	GetHold(context.Context, *v1.GetHoldRequest) (*v1.GetHoldResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -561,6 +584,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetHoldHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetHoldProcedure,
+		svc.GetHold,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetHold")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamBlocksHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -633,6 +663,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetKeyStatusesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetPaymentStatusProcedure:
 			ledgerServiceGetPaymentStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetHoldProcedure:
+			ledgerServiceGetHoldHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatementProcedure:
@@ -698,6 +730,10 @@ func (UnimplementedLedgerServiceHandler) GetKeyStatuses(context.Context, *v1.Get
 
 func (UnimplementedLedgerServiceHandler) GetPaymentStatus(context.Context, *v1.GetPaymentStatusRequest) (*v1.GetPaymentStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetPaymentStatus is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetHold(context.Context, *v1.GetHoldRequest) (*v1.GetHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetHold is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error {

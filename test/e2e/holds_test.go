@@ -1,0 +1,238 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/hold"
+	"nerova.example/ledger/protocol/payment"
+)
+
+func newReservation(id string, payeeIndex uint64, duration time.Duration) client.Reservation {
+	return client.Reservation{ID: id, Transfer: protocol.Transfer{To: deriveAddress(payeeIndex), Amount: protocol.NewAmount(10)}, Duration: duration}
+}
+
+// repeatUntilKnown repeats call as the SDK's documentation prescribes.
+func repeatUntilKnown[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for {
+		if result, err := call(); !errors.Is(err, client.ErrOutcomeUnknown) || ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
+
+// holdRace is what the clients of one hold were told.
+type holdRace struct {
+	hold.Hold
+	statuses      []client.PaymentStatus
+	returnedCount uint64
+}
+
+// runHoldRace submits a settlement and a rejection around the deadline of a new hold, and then three returns of which two fit. It returns nil if the reservation failed.
+func runHoldRace(ctx context.Context, ledger *client.Client, id string, payerIndex, payeeIndex uint64) (*holdRace, error) {
+	payeeKey, reservation := loadgen.DeriveKey(payeeIndex), newReservation(id, payeeIndex, 1500*time.Millisecond)
+	reserved, err := repeatUntilKnown(ctx, func() (client.HoldResult, error) {
+		return ledger.Reserve(ctx, reservation, loadgen.DeriveKey(payerIndex))
+	})
+	if failure, isFailure := errors.AsType[*client.FailureError](err); isFailure {
+		if code := failure.Receipt.Result.Code; code == protocol.ResultFrozen || code == protocol.ResultInvalidDeadline {
+			return nil, nil
+		}
+	}
+	if err != nil && !errors.Is(err, client.ErrHoldEnded) {
+		return nil, err
+	}
+	race := &holdRace{Hold: reserved.Hold}
+	time.Sleep(time.Until(time.UnixMilli(int64(race.DeadlineMs))) - rand.N(time.Second) + 200*time.Millisecond)
+	var mutex sync.Mutex
+	var group errgroup.Group
+	for _, call := range []func() (client.HoldResult, error){
+		func() (client.HoldResult, error) {
+			return ledger.SettleHold(ctx, protocol.Address{}, hold.Settle{Hold: race.Hold, Amount: protocol.NewAmount(8)}, payeeKey)
+		},
+		func() (client.HoldResult, error) {
+			return ledger.RejectHold(ctx, protocol.Address{}, hold.Reject{Hold: race.Hold}, payeeKey)
+		},
+	} {
+		group.Go(func() error {
+			time.Sleep(rand.N(100 * time.Millisecond))
+			result, err := repeatUntilKnown(ctx, call)
+			if failure, isFailure := errors.AsType[*client.FailureError](err); isFailure && failure.Receipt.Result.Code == protocol.ResultFrozen {
+				return nil
+			} else if err != nil && !errors.Is(err, client.ErrHoldEnded) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			race.statuses = append(race.statuses, result.Status)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || !slices.Contains(race.statuses, client.HoldSettled) {
+		return race, err
+	}
+	for index := range 3 {
+		group.Go(func() error {
+			repayment := client.Return{ID: fmt.Sprint(id, "-", index), Payer: race.Payer, OriginalID: id, Amount: protocol.NewAmount(3)}
+			result, err := repeatUntilKnown(ctx, func() (client.PaymentResult, error) { return ledger.ReturnPayment(ctx, repayment, payeeKey) })
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.IsPaid {
+				race.returnedCount++
+			}
+			return err
+		})
+	}
+	return race, group.Wait()
+}
+
+// toggleFreeze freezes and unfreezes a payer until ctx ends.
+func toggleFreeze(ctx context.Context, ledger *client.Client, payerIndex uint64) {
+	for isFrozen := true; ctx.Err() == nil; isFrozen = !isFrozen {
+		if transaction, err := ledger.Sign(account.Freeze{Holder: deriveAddress(payerIndex), IsFrozen: isFrozen}, loadgen.DeriveKey(0)); err == nil {
+			_, _ = ledger.Submit(ctx, transaction) // The model checks whichever have executed.
+		}
+		time.Sleep(rand.N(time.Second))
+	}
+}
+
+// requireModelAgreement stops the network, and requires that the checker's model reproduces every result and the final state.
+func (n *testNetwork) requireModelAgreement() {
+	n.t.Helper()
+	require.NoError(n.t, n.Close())
+	var homes []string
+	for index := range n.ListEndpoints() {
+		homes = append(homes, n.getHome(index))
+	}
+	balancesPath, err := devnet.PrepareBalances(n.t.Context(), n.Directory, n.GetSpecification().Accounts)
+	require.NoError(n.t, err)
+	model, err := checker.NewChecker(checker.Config{Genesis: n.Genesis, BalancesPath: balancesPath, StartTime: time.Now()})
+	require.NoError(n.t, err)
+	require.NoError(n.t, model.AddBlocksFromHomes(n.t.Context(), homes))
+	summary, err := model.CheckHistory(os.DevNull, loadgen.Reads{})
+	require.NoError(n.t, err)
+	require.Empty(n.t, summary.Violations)
+	for index, home := range homes {
+		node := checker.SummarizeNode(checker.NodeInput{Index: index, Home: home, Genesis: n.Genesis, ScanState: true})
+		require.Empty(n.t, node.Violations)
+		require.Equal(n.t, summary.ModelDigests[node.StateHeight], *node.StateDigest)
+	}
+}
+
+func TestExactlyOneOutcomeOfAHoldWinsUnderFaultsAndFreezes(t *testing.T) {
+	t.Parallel()
+	const clientCount, payerCount = 60, 3
+	network, ledger := startNetwork(t, newFastScenario(4, latestRelease))
+	n, ctx := &testNetwork{Network: network, t: t, client: ledger}, t.Context()
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var group errgroup.Group
+	racesByClient := make([][]*holdRace, clientCount)
+	for index := range uint64(clientCount) {
+		group.Go(func() error {
+			time.Sleep(rand.N(time.Second))
+			for sequence := 0; loadContext.Err() == nil; sequence++ {
+				race, err := runHoldRace(ctx, ledger, fmt.Sprint("race-", index, "-", sequence), 1+index%payerCount, 10+index)
+				if err != nil {
+					return err
+				} else if race != nil {
+					racesByClient[index] = append(racesByClient[index], race)
+				}
+			}
+			return nil
+		})
+	}
+	group.Go(func() error { toggleFreeze(loadContext, ledger, 1); return nil })
+	n.waitForBlocks(12)
+	n.applyAction(scenario.Kill, 3)
+	n.waitForBlocks(8)
+	n.applyAction(scenario.Pause, 2)
+	time.Sleep(2 * time.Second) // Every open hold expires during this halt.
+	n.applyAction(scenario.Start, 3)
+	n.applyAction(scenario.Resume, 2)
+	require.NoError(t, network.WaitUntilVoting(ctx, time.Now().Add(waitTimeout)))
+	n.waitForBlocks(12)
+	stopLoad()
+	require.NoError(t, group.Wait())
+
+	payers := map[protocol.Address]bool{}
+	for index := range uint64(payerCount) {
+		payers[deriveAddress(1+index)] = true
+		waitUntil(t, func() bool {
+			balance, err := ledger.GetBalance(ctx, deriveAddress(1+index), 0)
+			return err == nil && balance.Held.IsZero()
+		})
+	}
+	kindsByID := map[string][]string{}
+	for batch, err := range ledger.StreamHolds(ctx, client.HoldQuery{Accounts: payers, ToHeight: ledger.GetVerifiedHeight()}) {
+		require.NoError(t, err)
+		for _, entry := range batch.Entries {
+			kindsByID[entry.Payment.ID] = append(kindsByID[entry.Payment.ID], entry.Payment.Kind)
+		}
+	}
+	kindsByStatus := map[client.PaymentStatus]string{client.HoldSettled: payment.KindSettle, client.HoldRejected: payment.KindReject, client.HoldExpired: payment.KindExpire}
+	counts := map[client.PaymentStatus]int{}
+	for _, race := range slices.Concat(racesByClient...) {
+		state, err := ledger.GetHold(ctx, race.Payer, race.ID)
+		require.NoError(t, err)
+		require.Equal(t, []string{payment.KindReserve, kindsByStatus[state.Status]}, kindsByID[race.ID])
+		require.Equal(t, []client.PaymentStatus{state.Status}, slices.Compact(race.statuses), race.ID)
+		require.Equal(t, protocol.NewAmount(3*race.returnedCount), state.ReturnedAmount)
+		require.Equal(t, state.Status == client.HoldSettled, race.returnedCount == 2)
+		counts[state.Status]++
+	}
+	t.Log(counts)
+	require.Len(t, counts, 3, "each outcome must win some races")
+	n.requireModelAgreement()
+}
+
+func TestValidatorsThatStartedFromSnapshotsReleaseHoldsWithOneOfThemDown(t *testing.T) {
+	t.Parallel()
+	network, ledger := startNetwork(t, newFastScenario(4, latestRelease))
+	n := &testNetwork{Network: network, t: t, client: ledger}
+	states, errorList := make([]client.HoldState, 100), make([]error, 100)
+	var group sync.WaitGroup
+	for index := range states {
+		group.Go(func() {
+			var result client.HoldResult
+			result, errorList[index] = ledger.Reserve(t.Context(), newReservation(fmt.Sprint(index), 2, 15*time.Second), loadgen.DeriveKey(1))
+			states[index] = result.HoldState
+		})
+	}
+	group.Wait()
+	require.NoError(t, errors.Join(errorList...))
+	for index := range 3 {
+		n.editConfig(index, func(settings *config.Config) { settings.GenesisBalances, settings.Sync.MinSnapshotGap = "", 1 })
+		n.applyAction(scenario.WipeDisk, index)
+		require.NoError(t, network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
+		require.Equal(t, 1, n.countLogLines(index, "loaded a snapshot"))
+	}
+	n.applyAction(scenario.Kill, 3)
+	for _, reserved := range states {
+		waitUntil(t, func() bool {
+			state, err := ledger.GetHold(t.Context(), reserved.Payer, reserved.ID)
+			return err == nil && state.IsReleased && state.Status == client.HoldExpired
+		})
+	}
+	balance, err := ledger.GetBalance(t.Context(), deriveAddress(1), 0)
+	require.NoError(t, err)
+	require.Equal(t, testAccounts.InitialBalance, balance.Amount)
+}
