@@ -67,7 +67,7 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(), newAccountCommand(), newGovernanceCommand(),
 		newInitCommand(), newDescriptorCommand(), newGenesisCommand(), newPeerCommand(), newTokenCommand(), newCertificateCommand(),
 		newNodeCommand(), newSignerCommand(), newStatusCommand(), newExplainCommand(), newUpgradeCommand(), newEvidenceCommand(), newFenceCommand(),
-		newBackupCommand(), newRestoreCommand(), newMoveCommand(), newRepairCommand(), newVerifyDataCommand(),
+		newBackupCommand(), newRestoreCommand(), newMoveCommand(), newRepairCommand(), newPromoteCommand(), newVerifyDataCommand(),
 		newDevnetCommand(), newVectorsCommand(), newVersionCommand(),
 	)
 	for _, description := range issuerCommands {
