@@ -18,11 +18,18 @@ groups:
           summary: The node has stopped voting and needs an operator.
       # `nerova status` shows the reason and the progress of catch-up.
       - alert: NerovaValidatorNotVoting
-        expr: nerova_is_validator == 1 and ignoring (mode) nerova_status{mode="voting"} == 0
+        expr: nerova_is_validator == 1 and ignoring (mode) nerova_status{mode="voting"} == 0 unless ignoring (mode) nerova_status{mode="standby"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The validator has not voted for 5 minutes.
+      # "nerova status" on the standby gives the reason. It still takes over, but misses votes while it catches up.
+      - alert: NerovaStandbyNotReady
+        expr: nerova_partner{state=~"missing|lagging"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The other node of this validator is {{ $labels.state }}.
       # Compare with other nodes: either this one is cut off, or the network has no quorum.
       - alert: NerovaHeightStalled
         expr: changes(nerova_height[45s]) == 0 and nerova_ready == 0

@@ -353,3 +353,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: nerova, instance: firing-1, severity: warning}
             exp_annotations: {summary: "A damaged file has not been repaired for 15 minutes."}
+
+  # Quiet: a ready standby, and one that restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_partner{job="nerova", instance="firing-1", state="lagging"}', values: '1x30'}
+      - {series: 'nerova_partner{job="nerova", instance="quiet-1", state="ready"}', values: '1x30'}
+      - {series: 'nerova_partner{job="nerova", instance="quiet-2", state="missing"}', values: '0x29 1'}
+      - {series: 'nerova_is_validator{job="nerova", instance="quiet-3"}', values: '1x30'}
+      - {series: 'nerova_status{job="nerova", instance="quiet-3", mode="voting"}', values: '0x30'}
+      - {series: 'nerova_status{job="nerova", instance="quiet-3", mode="standby"}', values: '1x30'}
+    alert_rule_test:
+      - alertname: NerovaStandbyNotReady
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, state: lagging, severity: warning}
+            exp_annotations: {summary: "The other node of this validator is lagging."}
+      - alertname: NerovaValidatorNotVoting
+        eval_time: 30m

@@ -25,6 +25,7 @@ func newPairScenario(t *seededTest, pairCount int, editPlan func(*plan)) *simula
 			editPlan(p)
 		}
 	})
+	s.options.HasRemoteKeys = true
 	for _, primary := range s.hosts[:pairCount] {
 		primary.build.newestVersion = s.plan.genesisVersion
 		s.addStandby(primary)
