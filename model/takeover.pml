@@ -12,6 +12,9 @@
  *
  * A signer that detects its restore signs again after a fence from either node. The request can be
  * late or repeated, so the signer accepts only the fence of a handshake that began after the restore.
+ * The signer's nonce implements that: a node begins a new replica, with a new Hello, whenever it changes.
+ *
+ * A standby may ask for the epoch at any time, so no rule of its takeover appears here. standby.pml covers what the nodes tell their peers.
  */
 
 #define ROUND_COUNT 3

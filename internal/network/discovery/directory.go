@@ -174,7 +174,7 @@ func (d *Directory) applyPeerList() {
 	delete(d.admitted, d.publicKey)
 	peers := make([]transport.Peer, 0, len(d.admitted))
 	for key, isDialed := range d.admitted {
-		peer := transport.Peer{PublicKey: key, IsValidator: d.isValidator(key) && d.isValidator(d.publicKey)}
+		peer := transport.Peer{PublicKey: key, IsValidator: d.isValidator(key)}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
 			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)
