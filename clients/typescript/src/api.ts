@@ -66,6 +66,7 @@ interface Responses {
   GetState: Responses["GetBalance"];
   GetKeyStatuses: { statuses?: { proof_index?: number }[]; proofs?: string[]; certified_header?: string };
   GetPaymentStatus: { proofs?: string[]; certified_header?: string };
+  GetHold: { proof?: string; certified_header?: string };
   SubmitBatch: { outcomes?: Outcomes };
   WaitForReceipts: Responses["SubmitBatch"];
   GetStatement: {

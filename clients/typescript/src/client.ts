@@ -5,6 +5,8 @@ import { KeyedPayments, RecordsActiveError } from "./before-version6.js";
 import { createKeyQuery, readCurrentState, type StateQuery } from "./current-state.js";
 import { encodeBytes32, hexToBytes } from "./encoding.js";
 import { OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
+import type { Hold } from "./hold-formats.js";
+import { Holds, type HoldResult, type HoldState, type Repayment, type Reservation } from "./holds.js";
 import type { KeyStatus } from "./idempotency.js";
 import { fetchKeyStatuses } from "./key-statuses.js";
 import { formatAddress, parseAddress, selectAccount, type Signer } from "./keys.js";
@@ -24,7 +26,7 @@ import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js"
 import { splitReceipt, type Receipt } from "./receipt.js";
 import { reconcileStatements, type Reconciliation, type ReconciliationQuery } from "./reconciliation.js";
 import { RecordedPayments } from "./recorded-payments.js";
-import { computeBalanceKey, decodeBalance } from "./state.js";
+import { computeBalanceKey, computeHeldKey, decodeBalance } from "./state.js";
 import { fetchStatement, type StatementPage, type StatementQuery } from "./statement.js";
 import { SubmissionQueue } from "./submission-queue.js";
 import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
@@ -59,7 +61,10 @@ export interface ClientOptions {
 }
 
 export interface Balance {
+  /** What the account can spend. */
   amount: bigint;
+  /** What its holds reserve in addition. */
+  held: bigint;
   height: bigint;
   timeMs: bigint;
 }
@@ -71,6 +76,7 @@ export class Client {
   readonly #migrations: Migrations;
   readonly #keyedPayments: KeyedPayments;
   readonly #recordedPayments: RecordedPayments;
+  readonly #holds: Holds;
   /** Concurrent calls share it. */
   #clockSampling?: Promise<void>;
 
@@ -115,6 +121,7 @@ export class Client {
     this.#migrations = new Migrations(context, options.planMigration);
     this.#keyedPayments = new KeyedPayments(context);
     this.#recordedPayments = new RecordedPayments(context, this.#migrations);
+    this.#holds = new Holds(context, this.#recordedPayments);
   }
 
   /** Returns the network's current time, or the local time while no node supplies a header. */
@@ -242,6 +249,57 @@ export class Client {
     return this.#pool.runWithDeadline(() => this.#recordedPayments.findPayment(identified));
   }
 
+  /**
+   * Reserves at most once for each paymentId of an account, from protocol version 6. After OutcomeUnknownError or a crash, call
+   * it again. It throws TransactionFailedError, and HoldEndedError for the repetition of a hold that was rejected or has expired.
+   */
+  async reserve(
+    paymentId: string,
+    reservation: Reservation,
+    signers: readonly Signer[],
+  ): Promise<HoldResult> {
+    return this.#pool.runWithDeadline(async () => {
+      const deadlineMs =
+        reservation.deadlineMs ?? (await this.estimateBlockTimeMs()) + reservation.durationMs;
+      return this.#holds.reserve({ ...reservation, type: "reserve", paymentId, deadlineMs }, signers);
+    });
+  }
+
+  /** Pays all or `amount` of a hold. It throws as reserve does, unless this call or an earlier one has settled that amount. */
+  async settleHold(
+    hold: Hold,
+    options: { amount?: bigint; preimage?: Uint8Array; account?: string },
+    signers: readonly Signer[],
+  ): Promise<HoldResult> {
+    const operation = { ...options, type: "settle", hold, amount: options.amount ?? hold.amount } as const;
+    return this.#pool.runWithDeadline(() => this.#holds.endHold(operation, signers));
+  }
+
+  /** Releases a hold. It throws as reserve does, unless the hold is then rejected, whatever the reason. */
+  async rejectHold(
+    hold: Hold,
+    options: { reason?: string; account?: string },
+    signers: readonly Signer[],
+  ): Promise<HoldResult> {
+    return this.#pool.runWithDeadline(() =>
+      this.#holds.endHold({ ...options, type: "reject", hold }, signers),
+    );
+  }
+
+  /** Returns the proven state of a hold, or undefined if the payer has none with this ID or the token covers none of its parties. */
+  async getHold(payer: string, paymentId: string): Promise<HoldState | undefined> {
+    return this.#holds.getHold(payer, paymentId);
+  }
+
+  /** Is payOnce for a return of a transfer or a settled hold. Repeat it with `original` once that payment's record may be pruned. */
+  async returnPayment(
+    paymentId: string,
+    repayment: Repayment,
+    signers: readonly Signer[],
+  ): Promise<PaymentResult> {
+    return this.#pool.runWithDeadline(() => this.#holds.returnPayment(paymentId, repayment, signers));
+  }
+
   /** Reports whether protocol version 6 is active. Once it is, the call reads nothing. */
   async hasPaymentRecords(): Promise<boolean> {
     // Any proof has the latest header.
@@ -309,19 +367,25 @@ export class Client {
 
   /** Returns a proven balance at minHeight or later, and no older than any earlier result of this client. */
   async getBalance(address: string, assetId: number, minHeight = 0n): Promise<Balance> {
+    const key = computeBalanceKey(address, assetId);
     const query: StateQuery = {
-      keys: [computeBalanceKey(address, assetId)],
+      keys: [key, computeHeldKey(key)],
       fetchProofs: async (node, height) => {
         const { proof } = await node.callMethod("GetBalance", {
           address,
           asset_id: assetId,
           min_height: `${height}`,
         });
-        return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof] };
+        return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof, proof?.proof] };
       },
     };
     const { header, values } = await readCurrentState(this.#pool, query, minHeight);
-    return { amount: decodeBalance(values[0]), height: header.height, timeMs: header.timeMs };
+    return {
+      amount: decodeBalance(values[0]),
+      held: decodeBalance(values[1]),
+      height: header.height,
+      timeMs: header.timeMs,
+    };
   }
 
   /** Returns the proven status of an idempotency key of the paying account. That of an ID includes its record. */

@@ -1,6 +1,7 @@
 // Reads transactions back into operations.
 import { bytesToHex, decodeExactly, Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { readHoldOperation } from "./hold-formats.js";
 import { readKey, SERIES_BYTES } from "./idempotency.js";
 import { computeHash, encodeTypedKey, formatAddress } from "./keys.js";
 import {
@@ -28,6 +29,11 @@ const FORMAT_VERSIONS = {
   pause: [4],
   burnFrozen: [5],
   migrate: [6],
+  reserve: [6],
+  settle: [6],
+  reject: [6],
+  expire: [6],
+  return: [6],
 };
 
 export interface DecodedTransaction {
@@ -40,7 +46,7 @@ export interface DecodedTransaction {
   publicKeys: Uint8Array[];
   /** The account for which the signers act. */
   account: string;
-  /** Undefined for an operation of a validator or of a later release. */
+  /** Undefined for an operation of a validator, except an expiry, or of a later release. */
   operation?: Operation;
 }
 
@@ -146,5 +152,7 @@ function readOperation(reader: Reader, formatVersion: number, kind: number): Ope
       return { type, proposalId: reader.readFixed(32), holder: readAddress(), ...readAmount() };
     case undefined:
       return undefined;
+    default:
+      return readHoldOperation(reader, type);
   }
 }

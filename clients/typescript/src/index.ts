@@ -8,6 +8,15 @@ export {
   RefusalError,
   VerificationError,
 } from "./errors.js";
+export { findHold, type Hold, type HoldOperation, type Original } from "./hold-formats.js";
+export {
+  HoldEndedError,
+  TransactionFailedError,
+  type HoldResult,
+  type HoldState,
+  type Repayment,
+  type Reservation,
+} from "./holds.js";
 export { generateSeries, type KeyStatus } from "./idempotency.js";
 export {
   createSigner,

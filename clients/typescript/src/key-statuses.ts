@@ -35,7 +35,7 @@ export async function fetchKeyStatuses(
     const { status, lastWriteHeight } =
       record && range.status !== "consumed"
         ? ({
-            status: record.status === "paid" ? "consumed" : "canceled",
+            status: record.status === "canceled" ? "canceled" : "consumed",
             lastWriteHeight: record.height,
           } as const)
         : range;

@@ -9,6 +9,7 @@ import {
   encodeUnsigned,
 } from "./encoding.js";
 import { requireInRange } from "./errors.js";
+import { encodeHoldOperation, HOLD_KINDS, isHoldOperation, type HoldOperation } from "./hold-formats.js";
 import { encodeKey, SERIES_BYTES } from "./idempotency.js";
 import { deriveAddress, encodeTypedKey, parseAddress, parseRecipient } from "./keys.js";
 import {
@@ -118,6 +119,7 @@ export interface SignerChange extends Delegation {
 
 export type Operation =
   | Payment
+  | HoldOperation
   | ({ type: "setSigners" } & SignerChange)
   | ({ type: "freeze"; holder: string; assetId: number; isFrozen: boolean } & Delegation)
   | ({ type: "pause"; assetId: number; isPaused: boolean } & Delegation)
@@ -143,6 +145,7 @@ export const OPERATION_KINDS = {
   pause: 13,
   burnFrozen: 17,
   migrate: 18,
+  ...HOLD_KINDS,
 };
 
 export const MAX_PAID_SERIES = 256;
@@ -163,7 +166,7 @@ function isVersion6Action({ type }: Action): boolean {
 
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
-  if (operation.type === "migrate") return RECORDS_VERSION;
+  if (operation.type === "migrate" || isHoldOperation(operation)) return RECORDS_VERSION;
   if ((isPayment(operation) || operation.type === "cancel") && needsRecordFormat(operation))
     return RECORDS_VERSION;
   if (operation.type === "propose" && operation.actions.some(isVersion6Action)) return RECORDS_VERSION;
@@ -179,6 +182,7 @@ export function getFormatVersion(operation: Operation): number {
 
 /** Throws for an operation that a node would refuse as malformed. */
 export function encodePayload(operation: Operation): Uint8Array {
+  if (isHoldOperation(operation)) return encodeHoldOperation(operation);
   switch (operation.type) {
     case "transfer":
     case "mint":

@@ -14,10 +14,12 @@ import {
   computeRecordKey,
   decodePolicy,
   decodeRecord,
+  findHoldStatus,
   findOwner,
   hasContents,
   listAccounts,
   POLICY_KEY,
+  type HoldStatus,
 } from "./records.js";
 import { listLegs } from "./statement.js";
 
@@ -31,8 +33,9 @@ export interface PaymentStatus {
    * "conflict": a payment with other contents has used the ID. "consumed": a payment without a record has,
    * and no endpoint shows its contents. "unknown": createdMs is older than the records, or the token may
    * learn only "paid". Only "canceled" and "conflict" prove that the payment is not paid.
+   * The ID of a hold has the status of that hold, or with contents "conflict".
    */
-  status: "paid" | "conflict" | "consumed" | "canceled" | "open" | "unknown";
+  status: "paid" | "conflict" | "consumed" | "canceled" | "open" | "unknown" | HoldStatus;
   /** That of the payment or the cancel that wrote the record of the ID. */
   recordHeight?: bigint;
   /** The block after which the status held. */
@@ -167,10 +170,10 @@ export async function resolveStatus(
   const { watermarkMs, hasOnlyRecords } = decodePolicy(values.at(-1), header.timeMs);
   // The record of such a payment may have been pruned, and the ID then reused or canceled.
   const isTooOld = createdMs !== undefined && createdMs < watermarkMs;
-  if (record?.status === "paid")
+  if (record && record.status !== "canceled")
     return isTooOld && record.createdMs !== createdMs
       ? { ...block, status: "unknown" }
-      : { ...recorded, status: "conflict" };
+      : { ...recorded, status: (!payment && findHoldStatus(record, header.timeMs)) || "conflict" };
 
   const statuses = closingKeys
     .map((key, index) => ({ ...key, ...decodeKeyStatus(values[index + 1], key.key) }))

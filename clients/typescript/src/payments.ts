@@ -3,6 +3,7 @@ import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
+import { findHold } from "./hold-formats.js";
 import { deriveKeyOfId } from "./idempotency.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import type { NodePool } from "./nodes.js";
@@ -133,7 +134,7 @@ export interface Consumer {
 
 /**
  * Returns the successful payment with the account and the key of expected in the block at height,
- * or undefined if a migration has consumed that key.
+ * or undefined if a migration, a hold or a return has consumed that key.
  */
 export async function fetchConsumer(
   pool: NodePool,
@@ -163,7 +164,16 @@ function matchPayment(
   return keyAccounts.includes(expected.account) ? operation : undefined;
 }
 
-function isMigrationOf({ account, operation }: DecodedTransaction, expected: ConsumedKey): boolean {
+/** Reports whether a migration, an operation on a hold or a return has written the key of expected. */
+function closesKey({ account, operation }: DecodedTransaction, expected: ConsumedKey): boolean {
+  const named =
+    operation?.type === "return"
+      ? { payer: account, paymentId: operation.paymentId }
+      : findHold(operation, account);
+  if (named)
+    return (
+      named.payer === expected.account && deriveKeyOfId(named.paymentId) === expected.payment.idempotencyKey
+    );
   return (
     operation?.type === "migrate" &&
     account === expected.account &&
@@ -228,7 +238,7 @@ async function fetchConsumerFromBlock(
     if (new Reader(transaction).readNumber(16) < KEYED_FORMAT_VERSION) continue;
     const decoded = decodeTransaction(transaction);
     const payment = matchPayment(decoded, expected);
-    if (!payment && !isMigrationOf(decoded, expected)) continue;
+    if (!payment && !closesKey(decoded, expected)) continue;
     const encoded = encodeReceipt(results, index, certifiedHeader);
     const receipt = verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node));
     return payment && { payment, receipt };

@@ -42,6 +42,15 @@ const RESULT_CODES = [
   "account_required",
   "too_old",
   "too_new",
+  "hold_reserved",
+  "hold_settled",
+  "hold_rejected",
+  "hold_expired",
+  "unknown_hold",
+  "hold_not_due",
+  "invalid_deadline",
+  "unknown_original",
+  "return_exceeded",
 ];
 
 /** The verified, final outcome of a transaction. */

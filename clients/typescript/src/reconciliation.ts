@@ -1,5 +1,7 @@
 // The check of a statement against two proven balances.
+import { decodeTransaction } from "./decoding.js";
 import { ApiError, requireInRange, requireValid, VerificationError } from "./errors.js";
+import { findHold, isHoldOperation } from "./hold-formats.js";
 import type { NodePool } from "./nodes.js";
 import { fetchStatement, fetchStatementRange, type StatementEntry } from "./statement.js";
 
@@ -7,8 +9,8 @@ export interface ReconciliationQuery {
   address: string;
   assetId: number;
   /** Two results of getBalance. Store the closing one as the next opening one. */
-  opening: { amount: bigint; height: bigint };
-  closing: { amount: bigint; height: bigint };
+  opening: { amount: bigint; held?: bigint; height: bigint };
+  closing: { amount: bigint; held?: bigint; height: bigint };
 }
 
 export interface Reconciliation {
@@ -40,8 +42,12 @@ async function fetchCheckedEntries(
       ? new VerificationError(`statement of ${url}: ${cause.message}`, { cause })
       : cause;
   });
-  let balance = opening.amount;
-  for (const { movedLegs, receipt } of entries) {
+  // The legs add up to the balance including what is held.
+  let [balance, held] = [opening.amount + (opening.held ?? 0n), opening.held ?? 0n];
+  for (const { movedLegs, receipt, operation, transaction } of entries) {
+    const hold = isHoldOperation(operation) && findHold(operation, decodeTransaction(transaction).account);
+    if (hold && receipt.code === "succeeded" && hold.payer === address && hold.assetId === assetId)
+      held += operation.type === "reserve" ? hold.amount : -hold.amount;
     for (const leg of movedLegs.filter((leg) => leg.assetId === assetId)) {
       if (leg.from === address) balance -= leg.amount;
       if (leg.to === address) balance += leg.amount;
@@ -52,8 +58,12 @@ async function fetchCheckedEntries(
     );
   }
   requireValid(
-    balance === closing.amount,
-    `statement of ${url} is incomplete: it leads to ${balance}, expected ${closing.amount}`,
+    balance - held === closing.amount,
+    `statement of ${url} is incomplete: it leads to ${balance - held}, expected ${closing.amount}`,
+  );
+  requireValid(
+    held === (closing.held ?? 0n),
+    `statement of ${url} is incomplete: it leaves ${held} held, expected ${closing.held ?? 0n}`,
   );
   return entries;
 }

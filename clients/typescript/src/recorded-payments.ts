@@ -1,6 +1,7 @@
 // Pays and cancels IDs from protocol version 6, whose receipts tell the outcome.
 import { findCancelAsset, findHeldAsset, selectAccountSigners } from "./cancels.js";
 import { OutcomeUnknownError } from "./errors.js";
+import type { Return } from "./hold-formats.js";
 import type { Signer } from "./keys.js";
 import type { Migrations } from "./migration.js";
 import type { Operation, Payment } from "./operations.js";
@@ -33,8 +34,20 @@ export class RecordedPayments {
     const { paymentId, accounts } = identified;
     // The legs keep their order, on which the key of release 4 depends.
     const operation = { ...payment, paymentId, account: payment.account && accounts[0] };
-    const receipt = await this.#submitAfterMigration(operation, accounts, signers);
+    const receipt = await this.submitAfterMigration(operation, accounts, signers);
     if (receipt.code === "succeeded") return createResult(identified, "paid", receipt, receipt);
+    return this.#resolveFailure(identified, receipt);
+  }
+
+  /** identified has no contents, so it cannot resolve an ID that an earlier format has paid. That format was no return. */
+  async submitReturn(
+    identified: IdentifiedPayment,
+    operation: Return,
+    signers: readonly Signer[],
+  ): Promise<PaymentResult> {
+    const receipt = await this.submitAfterMigration(operation, identified.accounts, signers);
+    if (receipt.code === "succeeded") return createResult(identified, "paid", receipt, receipt);
+    if (receipt.code === "key_consumed") throw await this.#createConflictError(identified);
     return this.#resolveFailure(identified, receipt);
   }
 
@@ -54,7 +67,7 @@ export class RecordedPayments {
       : findHeldAsset(readState, owner, []));
     const account = isSettlement ? owner : explicitAccount;
     const cancel = { type: "cancel", account, paymentId, createdMs, assetId: assetId ?? 0 } as const;
-    const receipt = await this.#submitAfterMigration(cancel, [owner], signers);
+    const receipt = await this.submitAfterMigration(cancel, [owner], signers);
     if (receipt.code !== "succeeded") {
       const result = await this.#resolveFailure(identified, receipt);
       if (result.status === "open")
@@ -73,7 +86,7 @@ export class RecordedPayments {
     return fetchConsumer(this.context.pool, { account: owner, payment: { idempotencyKey } }, lastWriteHeight);
   }
 
-  async #submitAfterMigration(
+  async submitAfterMigration(
     operation: Operation,
     accounts: string[],
     signers: readonly Signer[],
@@ -108,7 +121,12 @@ export class RecordedPayments {
   /** Requires that receipt shows the ID as closed. */
   async #resolveFromState(identified: IdentifiedPayment, receipt: Receipt): Promise<PaymentResult> {
     const { status, consumer } = await resolveStatus(this.context.pool, identified).catch(throwLookupError);
-    if (status === "paid") return createResult(identified, status, receipt, consumer?.receipt);
+    if (status === "paid" || status === "settled")
+      return createResult(identified, "paid", receipt, consumer?.receipt);
+    if (status === "reserved" || status === "rejected" || status === "expired")
+      throw new RangeError(
+        `the payment ID is that of a hold, which its payer cannot cancel, and which is ${status}`,
+      );
     if (status === "conflict") throw await this.#createConflictError(identified, consumer);
     if (status === "consumed" || receipt.code === "key_consumed")
       throw new PaymentConsumedError(

@@ -1,6 +1,7 @@
 // The derived values and state entries of docs/specification/payment-records.md.
 import { concatBytes, decodeExactly, encodeList, encodeShort, encodeText, equalBytes } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { readHoldContents, readReason, type Hold } from "./hold-formats.js";
 import { computeRangeKey } from "./idempotency.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import { encodeLeg, encodeMovement, OPERATION_KINDS, type Payment } from "./operations.js";
@@ -13,13 +14,37 @@ const DEFAULT_RETENTION_MS = 432_000_000n;
 
 export const POLICY_KEY = computeHash("stateKey", Uint8Array.of(KIND_PAYMENT_POLICY));
 
+const RECORD_STATUSES = [
+  undefined,
+  "paid",
+  "canceled",
+  "reserved",
+  "settled",
+  "rejected",
+  "expired",
+] as const;
+const IS_DATED = 1;
+const HAS_RETURNS = 2;
+
+export type HoldStatus = "reserved" | "settled" | "rejected" | "expired";
+
 export interface PaymentRecord {
-  status: "paid" | "canceled";
+  status: "paid" | "canceled" | HoldStatus;
   /** That of the block that wrote the record. */
   height: bigint;
-  /** Absent if the ID is canceled. */
+  /** Absent unless the status is "paid". */
   digest?: Uint8Array;
   createdMs?: bigint;
+  returnedAmount?: bigint;
+  settledAmount?: bigint;
+  reason?: string;
+  hold?: Omit<Hold, "payer">;
+}
+
+/** Returns the status after a block with timeMs, or undefined unless the record is that of a hold. */
+export function findHoldStatus({ status, hold }: PaymentRecord, timeMs: bigint): HoldStatus | undefined {
+  if (status === "paid" || status === "canceled") return undefined;
+  return status === "reserved" && timeMs > hold!.deadlineMs ? "expired" : status;
 }
 
 /** Returns the distinct debited addresses of a settlement in order of first appearance, or else account. */
@@ -66,17 +91,22 @@ export function computeRecordKey(owner: string, key: string): Uint8Array {
 export function decodeRecord(value: Uint8Array | undefined): PaymentRecord | undefined {
   if (!value) return undefined;
   return decodeExactly(value, (reader) => {
-    const [statusCode, isDated] = [reader.readNumber(8), reader.readNumber(8)];
-    requireValid(statusCode === 1 || statusCode === 2, `record has status ${statusCode}, expected 1 or 2`);
-    const record: PaymentRecord = {
-      status: statusCode === 1 ? "paid" : "canceled",
-      height: reader.readBigInt(64),
-    };
+    const [statusCode, flags] = [reader.readNumber(8), reader.readNumber(8)];
+    const status = RECORD_STATUSES[statusCode];
+    requireValid(
+      status && flags <= (IS_DATED | HAS_RETURNS),
+      `record has the undefined status ${statusCode} or flags ${flags}`,
+    );
+    const record: PaymentRecord = { status, height: reader.readBigInt(64) };
     if (record.status === "paid") record.digest = reader.readFixed(DIGEST_BYTES);
-    if (isDated) {
+    if (flags & IS_DATED) {
       record.createdMs = reader.readBigInt(64);
       reader.readBigInt(64); // retained_until_ms
     }
+    if (flags & HAS_RETURNS) record.returnedAmount = reader.readBigInt(128);
+    if (status === "settled") record.settledAmount = reader.readBigInt(128);
+    if (status === "rejected") record.reason = readReason(reader).reason;
+    if (status !== "paid" && status !== "canceled") record.hold = readHoldContents(reader);
     return record;
   });
 }

@@ -59,6 +59,11 @@ export function readStateProof(
 }
 
 /** Returns the amount of a proven balance value. An absent balance is 0. */
+/** The held amount shares a leaf with the balance at balanceKey, so a proof of that balance covers it. */
+export function computeHeldKey(balanceKey: Uint8Array): Uint8Array {
+  return Buffer.concat([balanceKey.subarray(0, 16), Buffer.from("held amount\x00\x00\x00\x00\x06")]);
+}
+
 export function decodeBalance(value: Uint8Array | undefined): bigint {
   return value ? new Reader(value).readBigInt(128) : 0n;
 }

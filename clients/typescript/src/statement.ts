@@ -2,6 +2,7 @@
 import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { ApiError, requireValid } from "./errors.js";
+import { findHold } from "./hold-formats.js";
 import { deriveKeyOfId } from "./idempotency.js";
 import type { NodePool } from "./nodes.js";
 import { isPayment, type AssetAmount, type Operation } from "./operations.js";
@@ -58,17 +59,24 @@ function isBefore(a: Position, b: Position): boolean {
 }
 
 function matchesFilters(operation: Operation, { reference, paymentId }: StatementQuery): boolean {
-  const details: Details = isPayment(operation) ? operation : {};
+  const details: Details =
+    isPayment(operation) || operation.type === "return" ? operation : (findHold(operation, "") ?? {});
   const key = details.paymentId ? deriveKeyOfId(details.paymentId) : details.idempotencyKey;
   return (!reference || details.reference === reference) && (!paymentId || key === deriveKeyOfId(paymentId));
 }
 
 export function listLegs({ account, operation }: Pick<DecodedTransaction, "account" | "operation">): Leg[] {
   if (operation?.type === "settlement") return operation.legs;
-  if (!operation || !("amount" in operation)) return [];
+  if (operation?.type === "settle") {
+    const { payer, to, assetId } = operation.hold;
+    return [{ from: payer, to, assetId, amount: operation.amount }];
+  }
+  // Held funds still belong to the payer.
+  if (!operation || !("amount" in operation) || operation.type === "reserve") return [];
   const { assetId, amount } = operation;
   switch (operation.type) {
     case "transfer":
+    case "return":
       return [{ from: account, to: operation.to, assetId, amount }];
     case "mint":
       return [{ to: operation.to, assetId, amount }];
@@ -135,13 +143,15 @@ export async function fetchStatement(
         { height: header.height, index: entry.receipt.index ?? 0 },
         listLegs(decoded),
       ];
+      const hold = findHold(operation, decoded.account);
       requireValid(operation, `this release cannot read the operation of transaction ${transactionId}`);
       requireValid(
         !isBefore(position, page.next) &&
           isBefore(position, end) &&
           (selectsMints
             ? decoded.account === address
-            : legs.some((leg) => leg.from === address || leg.to === address)),
+            : legs.some((leg) => leg.from === address || leg.to === address) ||
+              [hold?.payer, hold?.to, hold?.resolver].includes(address)),
         `statement entry at height ${position.height}, index ${position.index} is repeated, out of order or outside the query`,
       );
       if (matchesFilters(operation, query))

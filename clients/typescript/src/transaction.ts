@@ -10,12 +10,14 @@ import {
   Reader,
 } from "./encoding.js";
 import { requireInRange } from "./errors.js";
+import { isHoldOperation, requireHoldRole } from "./hold-formats.js";
 import {
   computeHash,
   deriveAddress,
   encodeTypedKey,
   formatAddress,
   parseAddress,
+  selectAccount,
   type Signer,
 } from "./keys.js";
 import { encodePayload, getFormatVersion, OPERATION_KINDS, type Operation } from "./operations.js";
@@ -59,6 +61,11 @@ export async function signTransaction(
 function prepareEnvelope(operation: Operation, signers: readonly Signer[]) {
   const format = encodeFormat(getFormatVersion(operation), OPERATION_KINDS[operation.type]);
   const payload = encodePayload(operation);
+  if (isHoldOperation(operation))
+    requireHoldRole(
+      operation,
+      selectAccount("account" in operation ? operation.account : undefined, signers),
+    );
   if (!("account" in operation) || operation.account === undefined)
     return { format, payload, orderedSigners: orderSigners(operation, signers) };
   requireInRange("signer count", signers.length, 1, 16);

@@ -139,7 +139,7 @@ test("each account operation of the chain of version 6 decodes to what encodes i
       formats.add(encoded.slice(0, 6));
     }
   }
-  const kinds = ["01", "02", "03", "08", "09", "0a", "12"];
+  const kinds = ["01", "02", "03", "08", "09", "0a", "12", "14", "15", "16", "17", "18"];
   assert.deepEqual(
     [...formats].filter((format) => format.startsWith("0006")).sort(),
     kinds.map((kind) => `0006${kind}`),
