@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"strconv"
@@ -57,6 +58,19 @@ type transactionDetail struct {
 	Account     protocol.Address   `json:"account,omitzero"`
 	Restriction *restrictionDetail `json:"restriction,omitempty"`
 	NewSigners  *signersDetail     `json:"new_signers,omitempty"`
+	Hold        *holdDetail        `json:"hold,omitempty"`
+	Reason      string             `json:"reason,omitempty"`
+	Preimage    string             `json:"preimage,omitempty"`
+	OriginalID  string             `json:"original_payment_id,omitempty"`
+}
+
+type holdDetail struct {
+	assetAmount
+	Payer      protocol.Address `json:"payer"`
+	Payee      protocol.Address `json:"payee"`
+	Resolver   protocol.Address `json:"resolver,omitzero"`
+	HashLock   protocol.Hash    `json:"hash_lock,omitzero"`
+	DeadlineMs uint64           `json:"deadline_ms"`
 }
 
 type restrictionDetail struct {
@@ -95,9 +109,11 @@ type accountDetail struct {
 
 type balanceDetail struct {
 	assetAmount
-	Height   uint64 `json:"height"`
-	IsFrozen bool   `json:"is_frozen"`
-	IsPaused bool   `json:"is_paused"`
+	// Held is nil unless holds reserve an amount in addition.
+	Held     *assetAmount `json:"held,omitempty"`
+	Height   uint64       `json:"height"`
+	IsFrozen bool         `json:"is_frozen"`
+	IsPaused bool         `json:"is_paused"`
 }
 
 // runExclusively keeps the expensive requests of all viewers on one core.
@@ -199,6 +215,8 @@ func describeRefusal(id protocol.TransactionID, refusal *protocol.Refusal) *tran
 
 // failureMessages has the failures that do not mean that the payment is simply unpaid.
 var failureMessages = map[protocol.ResultCode]string{
+	protocol.ResultHoldReserved:    "an earlier transaction has reserved this hold, so this duplicate moved nothing",
+	protocol.ResultHoldSettled:     "an earlier transaction has settled this hold, so this one moved nothing; do not pay it again",
 	protocol.ResultKeyConsumed:     "an earlier payment with this idempotency key succeeded, so this duplicate moved nothing; do not pay it again",
 	protocol.ResultAlreadyPaid:     "an earlier payment with this payment ID and these contents succeeded, so this duplicate moved nothing; do not pay it again",
 	protocol.ResultPaymentConflict: "an earlier payment with this payment ID and other contents succeeded, so this one moved nothing",
@@ -213,7 +231,15 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 	result := record.Results[index]
 	transaction := &transactionDetail{
 		ID: result.ID, Status: result.Code.String(), Height: record.Header.Height, Index: index, TimeMs: record.Header.TimeMs,
-		Kind: decoded.Kind, Reference: decoded.Reference, Key: decoded.Key, PaymentID: decoded.ID,
+		Kind: decoded.Kind, Reference: decoded.Reference, Key: decoded.Key, PaymentID: decoded.ID, Reason: decoded.Reason, Preimage: hex.EncodeToString(decoded.Preimage),
+	}
+	if held := decoded.Hold; held != nil {
+		transaction.Hold = &holdDetail{
+			assetAmount: formatAnyAmount(held.Amount, held.Asset, system), Payer: held.Payer, Payee: held.Payee, Resolver: held.Resolver, HashLock: held.HashLock, DeadlineMs: held.DeadlineMs,
+		}
+	}
+	if decoded.Original != nil {
+		transaction.OriginalID = decoded.Original.ID
 	}
 	if result.Code != protocol.ResultSucceeded {
 		transaction.Message = cmp.Or(failureMessages[result.Code], "the transaction failed and changed nothing")
@@ -231,12 +257,7 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 		}
 	}
 	for _, leg := range decoded.Legs {
-		// A failed transaction can name an asset that does not exist.
-		asset := protocol.Asset{Code: "base units of asset " + strconv.Itoa(int(leg.Asset))}
-		if system.HasAsset(leg.Asset) {
-			asset = system.Assets[leg.Asset]
-		}
-		transaction.Legs = append(transaction.Legs, legDetail{From: leg.From, To: leg.To, assetAmount: formatAmount(leg.Amount, asset)})
+		transaction.Legs = append(transaction.Legs, legDetail{From: leg.From, To: leg.To, assetAmount: formatAnyAmount(leg.Amount, leg.Asset, system)})
 	}
 	return transaction, nil
 }
@@ -246,36 +267,50 @@ func (s *server) findAccount(ctx context.Context, text string, system *rules.Sys
 	if err != nil {
 		return nil, newInputError("%v", err)
 	}
-	value, _, err := s.readValue(ctx, protocol.ComputeSignersKey(address))
+	value, _, _, err := s.readValue(ctx, protocol.ComputeSignersKey(address))
 	signers, decodeErr := protocol.DecodeSignerSet(value)
 	if err := cmp.Or(err, decodeErr); err != nil {
 		return nil, err
 	}
 	account := &accountDetail{Address: address, AssetCount: len(system.Assets), Signers: describeSigners(signers)}
 	for assetID := range protocol.AssetID(min(len(system.Assets), maxListedAssets)) {
-		value, height, err := s.readValue(ctx, protocol.ComputeBalanceKey(address, assetID))
+		key := protocol.ComputeBalanceKey(address, assetID)
+		value, heldValue, height, err := s.readValue(ctx, key)
 		amount, decodeErr := protocol.DecodeBalance(value)
-		if err := cmp.Or(err, decodeErr); err != nil {
+		held, heldErr := protocol.DecodeBalance(heldValue)
+		if err := cmp.Or(err, decodeErr, heldErr); err != nil {
 			return nil, err
 		}
-		account.Balances = append(account.Balances, balanceDetail{
+		balance := balanceDetail{
 			assetAmount: formatAmount(amount, system.Assets[assetID]), Height: height,
 			IsFrozen: protocol.IsBalanceFrozen(value), IsPaused: system.PausedAssets.Contains(assetID),
-		})
+		}
+		if !held.IsZero() {
+			balance.Held = new(formatAmount(held, system.Assets[assetID]))
+		}
+		account.Balances = append(account.Balances, balance)
 	}
 	return account, nil
 }
 
-// readValue takes the value from a verified proof, so that damaged state gives an error.
-func (s *server) readValue(ctx context.Context, key protocol.Hash) (value []byte, height uint64, err error) {
+// readValue takes the value from a verified proof, so that damaged state gives an error. Only a balance has a heldValue.
+func (s *server) readValue(ctx context.Context, key protocol.Hash) (value, heldValue []byte, height uint64, err error) {
 	proof, block, err := s.Ledger.ProveKey(ctx, key, 0)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
 	value, err = proof.Verify(block.Header.StateRoot, key)
-	return value, block.Header.Height, err
+	return value, proof.Leaf.FindValue(new(protocol.FindHeldKey(key))), block.Header.Height, err
 }
 
 func formatAmount(amount protocol.Amount, asset protocol.Asset) assetAmount {
 	return assetAmount{Asset: asset.Code, Amount: amount.FormatDecimal(asset.Scale)}
+}
+
+// formatAnyAmount also accepts an asset that does not exist, which a failed transaction can name.
+func formatAnyAmount(amount protocol.Amount, assetID protocol.AssetID, system *rules.System) assetAmount {
+	if system.HasAsset(assetID) {
+		return formatAmount(amount, system.Assets[assetID])
+	}
+	return formatAmount(amount, protocol.Asset{Code: "base units of asset " + strconv.Itoa(int(assetID))})
 }

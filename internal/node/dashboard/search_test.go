@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/reference"
 )
 
@@ -113,4 +114,20 @@ func TestLookupIsRefreshedAndNeverShowsAnotherResult(t *testing.T) {
 	server.isHanging.Store(true)
 	page.SubmitText("#query", protocol.TransactionID{2}.String())
 	require.NotContains(t, page.MustElement("#search-result").MustText(), "succeeded")
+}
+
+func TestHoldIsShownWithItsTermsAndReason(t *testing.T) {
+	node, _, page := openSearchPage(t)
+	terms := hold.Terms{DeadlineMs: 9000, DurationMs: 2000, Payee: node.keys[0].PublicKey().Address(), Amount: protocol.NewAmount(1250), HashLock: protocol.Hash{0xab}}
+	reject := hold.Reject{Hold: hold.Hold{Payer: protocol.Address{1}, Terms: terms, Label: hold.Label{ID: "order-17"}}, Reason: "<b>AC04"}
+	transaction, err := protocol.NewBody(protocol.Hash{}, 1, 0, reject, node.keys[0].PublicKey()).Sign(node.keys[0])
+	require.NoError(t, err)
+	node.record.Transactions[3], node.record.Results[3].ID = transaction, transaction.ID()
+	node.setReceipt(3)
+	page.SubmitText("#query", transaction.ID().String())
+	for _, expected := range []string{"12.50 USD", terms.HashLock.String(), "order-17", "<b>AC04"} {
+		page.WaitForText("#search-result", expected)
+	}
+	page.SetWidth(320)
+	page.CheckLayout("search-hold")
 }

@@ -117,7 +117,7 @@ function describeBlock(block) {
 }
 
 function describeTransaction(transaction) {
-  const { id, height, legs } = transaction;
+  const { id, height, legs, hold } = transaction;
   return [
     "Transaction",
     createFields({
@@ -129,6 +129,15 @@ function describeTransaction(transaction) {
       Asset: transaction.restriction?.asset,
       Holder: transaction.restriction?.holder && createAddressLink(transaction.restriction.holder),
       [transaction.status === "succeeded" ? "New signers" : "Requested signers"]: transaction.new_signers && describeSigners(transaction.new_signers),
+      [transaction.status === "succeeded" ? "Hold" : "Requested hold"]: hold && formatAmount(hold),
+      Payer: hold && createAddressLink(hold.payer),
+      Payee: hold && createAddressLink(hold.payee),
+      Resolver: hold?.resolver && createAddressLink(hold.resolver),
+      Deadline: hold && formatDateTime(hold.deadline_ms),
+      "Hash lock": hold?.hash_lock && createCode(hold.hash_lock),
+      Preimage: transaction.preimage && createCode(transaction.preimage),
+      "Returns payment ID": transaction.original_payment_id && createExactText(transaction.original_payment_id),
+      Reason: transaction.reason && createExactText(transaction.reason),
       Reference: transaction.reference && createExactText(transaction.reference),
       "Payment ID": transaction.payment_id && createExactText(transaction.payment_id),
       "Idempotency key": transaction.idempotency_key && createCode(transaction.idempotency_key),
@@ -148,6 +157,7 @@ function describeAccount({ address, balances, signers, asset_count: assetCount }
     createTable(balances ?? [], [
       ["Asset", (balance) => balance.asset], ["Restrictions", describeRestrictions],
       ["At height", (balance) => formatNumber(balance.height)], ["Balance", formatAmount, "numeric"],
+      ...(balances?.some(({ held }) => held) ? [["Held in addition", ({ held }) => (held ? formatAmount(held) : "–"), "numeric"]] : []),
     ]),
     assetCount > balances?.length && createNote(`These are the first ${balances.length} of ${assetCount} assets. “nerova balance” reads the others.`),
   ];
