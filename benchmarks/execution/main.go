@@ -34,6 +34,7 @@ var (
 	warmUpCount   = flag.Int("warm-up", 300_000, "number of transfers before the measured blocks")
 	isUniform     = flag.Bool("uniform", false, "draw accounts uniformly instead of by Zipf's law")
 	hasIDs        = flag.Bool("ids", false, "give each transfer a payment ID and a reference; needs -version 6")
+	hasHolds      = flag.Bool("holds", false, "replace the transfers by as many reservations and settlements in all; needs -version 6")
 	lateCount     = flag.Int("late", 0, "number of last segments that are executed one at a time, after all others together")
 	profilePath   = flag.String("cpuprofile", "", "`file` for a CPU profile")
 	// The default is frozen, so a kept genesis stays valid and builds can be compared by their last block.

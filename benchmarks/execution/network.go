@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 )
 
@@ -28,6 +29,8 @@ type network struct {
 	store     *state.Store
 	directory string
 	random    *rand.Rand
+	// reserved has the holds that no transaction has settled yet, oldest first.
+	reserved []reservedHold
 }
 
 // deriveKey returns an arbitrary public key, which suffices because no signature is checked.
@@ -99,9 +102,37 @@ func (n *network) generateSegment(count int) protocol.Transactions {
 			transfer = record.Payment{Operation: transfer, Details: record.Details{ID: fmt.Sprintf("inv-%x", n.random.Uint64()), Reference: "Invoice of January 2027"}}
 		}
 		body := protocol.NewBody(head.System.Genesis, head.Header.TimeMs+120_000, n.random.Uint64(), transfer, n.drawKey())
+		if *hasHolds {
+			operation, signer := n.drawHoldOperation(head.Header.TimeMs)
+			body = protocol.NewBody(body.Genesis, body.ExpiryMs, body.Nonce, operation, signer)
+		}
 		transactions[index], _ = body.AttachSignatures(protocol.Signature{}) // It has one signer.
 	}
 	return protocol.ReadTransactions(codec.NewReader(codec.Encode(transactions)))
+}
+
+type reservedHold struct {
+	hold.Hold
+	payeeKey protocol.PublicKey
+}
+
+// drawHoldOperation alternates between reservations and settlements, of which each comes about a block after its reservation.
+func (n *network) drawHoldOperation(timeMs uint64) (protocol.Operation, protocol.PublicKey) {
+	if len(n.reserved) > *transferCount/2 {
+		oldest := n.reserved[0]
+		n.reserved = n.reserved[1:]
+		return hold.Settle{Hold: oldest.Hold, Amount: oldest.Amount}, oldest.payeeKey
+	}
+	payerKey, payeeKey := n.drawKey(), n.drawKey()
+	for payeeKey == payerKey {
+		payeeKey = n.drawKey()
+	}
+	operation := hold.Reserve{
+		Terms:   hold.Terms{DeadlineMs: timeMs + 20_000 + n.random.Uint64N(1000), DurationMs: 20_000, Payee: payeeKey.Address(), Amount: protocol.NewAmount(1 + n.random.Uint64N(1000))},
+		Details: record.Details{ID: fmt.Sprintf("inv-%x", n.random.Uint64()), Reference: "Invoice of January 2027"},
+	}
+	n.reserved = append(n.reserved, reservedHold{operation.BuildHold(payerKey.Address()), payeeKey})
+	return operation, payerKey
 }
 
 // commitBlock returns once the cache reflects the block.

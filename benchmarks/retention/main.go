@@ -3,23 +3,17 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
 	"math/rand/v2"
-	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
+	"nerova.example/ledger/benchmarks/internal/nodemetrics"
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/operations/adminsocket"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
@@ -75,33 +69,13 @@ func runBenchmark(ctx context.Context) error {
 	fmt.Println("seconds  paid  failed  p99_ms  max_block_gap_ms  state_mb")
 	for elapsed, ticks := *period, time.Tick(*period); elapsed <= *duration; elapsed += *period {
 		<-ticks
-		stateSize, err := readStateSize(ctx, devnet.GetHomeDirectory(network.Directory, 0))
+		stateSize, err := nodemetrics.ReadValue(ctx, devnet.GetHomeDirectory(network.Directory, 0), "nerova_state_size_bytes")
 		if err != nil {
 			return err
 		}
 		meter.printPeriod(elapsed, stateSize)
 	}
 	return nil
-}
-
-var stateSizePattern = regexp.MustCompile(`\nnerova_state_size_bytes (\S+)`)
-
-func readStateSize(ctx context.Context, home string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/metrics", http.NoBody)
-	if err != nil {
-		return 0, err
-	}
-	response, err := adminsocket.NewTransport(home).RoundTrip(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	match := stateSizePattern.FindSubmatch(metrics)
-	if match == nil {
-		return 0, cmp.Or(err, errors.New("the metrics lack nerova_state_size_bytes"))
-	}
-	return strconv.ParseFloat(string(match[1]), 64)
 }
 
 func enactRetention(ctx context.Context, ledger *client.Client) error {

@@ -71,15 +71,13 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 
 // nameEntries appends an entry, and adds its key, for everything that decoded may write.
 func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Payment) {
+	if decoded.Hold != nil {
+		s.nameHoldEntries(keys, decoded)
+		return
+	}
 	for _, leg := range decoded.Legs {
 		s.nameAmount(keys, leg.From, leg.Asset)
 		s.nameAmount(keys, leg.To, leg.Asset)
-	}
-	if held := decoded.Hold; held != nil {
-		// A held amount counts as a balance.
-		s.nameAmount(keys, &held.Payer, held.Asset)
-		keys.AddHeldKey(&held.Payer, held.Asset)
-		s.entries = append(s.entries, entry{kind: protocol.KeyBalance, asset: held.Asset})
 	}
 	if restriction := decoded.Restriction; restriction != nil && restriction.Holder != nil {
 		s.nameAmount(keys, restriction.Holder, restriction.Asset)
@@ -94,12 +92,23 @@ func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Paym
 	}
 }
 
+// nameHoldEntries counts the held amount as a balance. It follows the order of the writes, which findIndex prefers.
+func (s *balanceSheet) nameHoldEntries(keys *protocol.KeyList, decoded *payment.Payment) {
+	held := decoded.Hold
+	s.nameAmount(keys, &held.Payer, held.Asset)
+	keys.AddHeldKey(&held.Payer, held.Asset)
+	(&hold.DeadlineEntry{DeadlineMs: held.DeadlineMs, Payer: held.Payer, Series: decoded.Key.Series}).AddKey(keys)
+	record.AddStateKey(keys, &held.Payer, decoded.Key.Series)
+	s.entries = append(s.entries, entry{kind: protocol.KeyBalance, asset: held.Asset}, entry{}, entry{})
+	if decoded.Kind == payment.KindSettle {
+		s.nameAmount(keys, &held.Payee, held.Asset)
+	}
+}
+
 // nameRecordEntries names what only a format of version 6 may write. None of it holds money.
 func (s *balanceSheet) nameRecordEntries(keys *protocol.KeyList, transaction *protocol.Transaction, decoded *payment.Payment) {
 	switch {
-	case decoded.Hold != nil:
-		record.AddStateKey(keys, &decoded.Hold.Payer, decoded.Key.Series)
-		(&hold.DeadlineEntry{DeadlineMs: decoded.Hold.DeadlineMs, Payer: decoded.Hold.Payer, Series: decoded.Key.Series}).AddKey(keys)
+	case decoded.Hold != nil: // nameHoldEntries has named its record.
 	case decoded.Original != nil:
 		record.AddStateKey(keys, &decoded.Account, decoded.Key.Series)
 		record.AddStateKey(keys, decoded.Legs[0].To, record.DeriveKey(decoded.Original.ID).Series)
