@@ -39,11 +39,11 @@ func (r *Replica) advanceSigning() {
 // propose next, and a precommit, which shows that it took part. Those of the head wait until the next height has a ballot.
 func (r *Replica) isBallotObsolete(ballot protocol.Ballot) bool {
 	height := r.findHeight(ballot.Height)
-	if height == nil || !r.canSignAt(height) {
-		return true
-	}
 	isVoteForBlock := ballot.Type == protocol.VotePrevote || ballot.Type == protocol.VotePrecommit
-	if height != r.heightState {
+	switch {
+	case height == nil, !r.canSignAt(height):
+		return true
+	case height != r.heightState:
 		return !isVoteForBlock || ballot.BlockHash != r.head.Hash
 	}
 	return r.machine.CommitCertificate() != nil && !isVoteForBlock
