@@ -127,6 +127,11 @@ check_model "$no_error" restore -DOVERLAP
 check_model "$second_prevote" restore -DOVERLAP -DEARLY_MARGIN=0
 check_model "$second_prevote" restore -DOVERLAP -DOVERLAP_THREE_HEIGHTS
 
+check_model "$no_error" standby
+check_model 'assertion violated.*helloBound' standby -DREPLY_WITHOUT_CONFIRMATION
+check_model 'assertion violated.*helloBound' standby -DCONFIRMATION_PRECEDES_HELLO
+check_model 'assertion violated.*helloBound' standby -DCONFIRMATION_IGNORES_EPOCH
+check_model 'assertion violated.*(signedHeight|helloBound)' standby -DHANDSHAKE_OUTLIVES_NONCE
 check_model "$no_error" takeover
 check_model "$ignored_lock" takeover -DIGNORE_LOCK
 check_model "$ignored_lock" takeover -DEARLY_BALLOT_CLEARS_LOCK

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -188,6 +189,9 @@ func TestPromotionDuringAHaltKeepsTheLockAndItsBody(t *testing.T) {
 		require.Equal(t, s.ledger.header.Height+1, lock.Height)
 
 		isPromoted, successor := false, shared.getPartner(predecessor)
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			return destination == successor && source != predecessor && message.Kind().Lane() != transport.LaneConsensus
+		}
 		promoteHost(s, successor, func(err error) { isPromoted = err == nil })
 		runPairs(t, s, 12*time.Second)
 		require.True(t, isPromoted)
@@ -197,7 +201,7 @@ func TestPromotionDuringAHaltKeepsTheLockAndItsBody(t *testing.T) {
 
 		s.killHost(predecessor, never/2)
 		s.killHost(s.hosts[1], never/2)
-		s.voteLossUntil = 0
+		s.voteLossUntil, s.dropsMessage = 0, nil
 		runPairs(t, s, 10*time.Second)
 		require.Greater(t, s.ledger.header.Height, lock.Height)
 		require.Equal(t, lock.BlockHash, s.ledger.hashes[lock.Height])

@@ -5,6 +5,13 @@ type mutation struct{ name, path, original, replacement string }
 
 // scenarioByMutation names the test that must fail, for the mutations that need more load, or a rarer order of events, than a random schedule has.
 var scenarioByMutation = map[string]string{
+	"replaced_node_answers_handshake": "TestReplacedNodeAnswersNoHandshake",
+	"promotion_without_locked_body":   "TestPromotionDuringAHaltKeepsTheLockAndItsBody",
+	"successor_ignores_record":        "TestPromotionDuringAHaltKeepsTheLockAndItsBody",
+	"restored_signer_unnoticed":       "TestRestoredSignerIsFencedAndVotesAgain",
+	"takeover_without_quorum":         "TestRolesStayWhileNoSwitchWouldHelp",
+	"signal_ignores_partner":          "TestPairSignalsOnlyWhatBothNodesSupport",
+
 	"acknowledgement_not_required":        "TestDelayedValidatorStopsAnsweringAndRecovers",
 	"any_failure_lowers_capacity":         "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
 	"first_sender_fills_block":            "TestFloodOfMoreThanABlockDisplacesNoPayment",
@@ -20,6 +27,12 @@ var scenarioByMutation = map[string]string{
 }
 
 var mutations = []mutation{
+	{"replaced_node_answers_handshake", "internal/consensus/replica/handover.go", "r.config.SharedSigner == nil {", "true {"},
+	{"promotion_without_locked_body", "internal/consensus/standby/locked_body.go", "return s.config.Replica.Bodies.SaveBlock(block)", "return nil"},
+	{"successor_ignores_record", "internal/consensus/standby/supervisor.go", "= *s.role.granted, started", "= signer.State{HasRecord: true}, started"},
+	{"restored_signer_unnoticed", "internal/consensus/standby/poll.go", "return !state.Covers(ballot)", "return false"},
+	{"takeover_without_quorum", "internal/consensus/standby/takeover.go", "holder.IsCutOff && s.reachesQuorum()", "holder.IsCutOff"},
+	{"signal_ignores_partner", "internal/consensus/standby/note.go", "len(theirs) == 0 ||", "true ||"},
 	{"any_failure_lowers_capacity", "internal/consensus/flowcontrol/controller.go",
 		"c.estimator.addFailure(units, hasHalfPrevoted)", "c.estimator.capacity = minCapacity"},
 	{"first_sender_fills_block", "internal/consensus/segments/builder.go",
@@ -101,7 +114,7 @@ var mutations = []mutation{
 	{"handshake_without_catching_up", "internal/consensus/restart/guard.go",
 		"height <= headHeight", "height >= 0"},
 	{"validator_set_one_height_late", "internal/consensus/replica/height.go",
-		"head.System.NextValidators", "head.System.Validators"},
+		"head.System.GetNextMembership()", "head.System.GetMembership()"},
 	{"disputes_ignored", "internal/consensus/divergence/dispute.go",
 		"dispute.Height != t.current.Height()", "true"},
 	{"subset_of_forbidden_block_proposed", "internal/consensus/divergence/dispute.go",
