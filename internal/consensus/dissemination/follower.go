@@ -21,9 +21,11 @@ const (
 	// FollowerHeight marks a follower's batch, which the recipient forwards on.
 	FollowerHeight = 0
 	// A follower sends a batch every followerInterval, and sends a transaction to its
-	// next peer if it is not committed within followerRetryHeights.
+	// next peer if it is not committed within followerRetryPeriods after that of its sending.
 	followerInterval     = 25 * time.Millisecond
-	followerRetryHeights = 2
+	followerRetryPeriods = 2
+	// A period is a height, or as many as last minPeriodDuration if blocks are shorter.
+	minPeriodDuration = time.Second
 	// maxInadmissibleUnits of a follower's transactions are adopted at each height against the admission
 	// policy. The state may have changed since it admitted them, and its clients still await their receipts.
 	maxInadmissibleUnits = 64
@@ -38,6 +40,12 @@ type FollowerLink struct {
 	// format is that of the validators of height.
 	format    broadcast.Format
 	flushedAt time.Duration
+	// period counts from one. periodHeights holds the first height of each recent one, and periodStartedAt is that of the last.
+	period          uint64
+	periodHeights   []uint64
+	periodStartedAt time.Duration
+	// retryHeightCount is the most heights that followerRetryPeriods can have.
+	retryHeightCount uint64
 	// adoptingUnits holds each follower's transactions that are being verified.
 	adoptingUnits map[*peers.Peer]int
 	// inadmissibleUnits holds what each follower has used of maxInadmissibleUnits at this height.
@@ -50,11 +58,20 @@ func NewFollowerLink(config Config) *FollowerLink {
 }
 
 // BeginHeight queues again what a follower expected to be committed before the height of current.
-func (f *FollowerLink) BeginHeight(current *peers.View) {
-	if !current.IsValidator() {
-		f.pool.Requeue(0, f.height)
-	}
+func (f *FollowerLink) BeginHeight(now time.Duration, current *peers.View, blockInterval time.Duration) {
 	f.height, f.format, f.inadmissibleUnits = current.Height(), ChooseFormat(current), map[*peers.Peer]int{}
+	f.retryHeightCount = followerRetryPeriods * uint64((minPeriodDuration+blockInterval-1)/blockInterval)
+	if blockInterval < minPeriodDuration && now < f.periodStartedAt+minPeriodDuration {
+		return
+	}
+	f.period, f.periodStartedAt, f.periodHeights = f.period+1, now, append(f.periodHeights, f.height)
+	if len(f.periodHeights) > followerRetryPeriods {
+		// An idle network with short blocks has few heights in a period.
+		lastOverdueHeight := f.periodHeights[0] - 1
+		if f.periodHeights = f.periodHeights[1:]; !current.IsValidator() {
+			f.pool.Requeue(0, lastOverdueHeight+f.retryHeightCount)
+		}
+	}
 }
 
 // Advance hands a follower's pending transactions to one of the upstream peers.
@@ -70,11 +87,11 @@ func (f *FollowerLink) flushUpstream(upstream []*peers.Peer, status Status) effe
 	if len(upstream) == 0 {
 		return nil
 	}
-	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, status.MaxBlockUnits, status.IsOverloaded)
+	transactions, _, _ := f.pool.TakeUnforwarded(f.height+f.retryHeightCount, status.MaxBlockUnits, status.IsOverloaded)
 	if len(transactions) == 0 {
 		return nil
 	}
-	recipient := upstream[f.height/(followerRetryHeights+1)%uint64(len(upstream))]
+	recipient := upstream[f.period/(followerRetryPeriods+1)%uint64(len(upstream))]
 	return SendForward(recipient, f.format, wire.Forward{Height: FollowerHeight, Transactions: transactions})
 }
 

@@ -28,6 +28,7 @@ type Plane struct {
 	layouts    []*lanes.Layout
 	blockLimit blockLimit
 	sender     sender
+	follower   followerLimit
 	// current and next are those of Current and Next.
 	current, next *heightState
 	dissemination.Height
@@ -127,6 +128,11 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 		p.blockLimit.recordCommit(units, block.ExecutionDuration, block.DecisionDuration)
 	}
 	p.core.SetBlockLimit(p.blockLimit.getUnits())
+	if !p.Next.IsValidator() {
+		pendingUnits, _ := p.config.Pool.GetOccupancy()
+		sample := followerSample{at: now, committedUnits: block.OwnUnits, pendingUnits: pendingUnits}
+		p.config.Pool.SetAdmissionLimit(p.follower.recordCommit(sample, p.blockLimit.getUnits()))
+	}
 	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions}
 	if block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges

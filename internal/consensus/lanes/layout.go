@@ -184,3 +184,11 @@ func (l *Layout) hasMember(key protocol.PublicKey) bool {
 	_, isMember := l.validators.FindIndex(key)
 	return isMember
 }
+
+// ListFirstRelays returns the first member of each group, which a batch of any owner may name as its relays.
+func (l *Layout) ListFirstRelays() (relays []uint16) {
+	for _, group := range l.groups {
+		relays = append(relays, group[0])
+	}
+	return relays
+}

@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/laneplane"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/segments"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -15,9 +17,14 @@ func (r *Replica) getDisseminationConfig() dissemination.Config {
 	return dissemination.Config{Key: r.config.Key, Genesis: r.genesis, Chain: r.config.Chain, Pool: r.config.Pool, Verifier: r.config.Verifier, Logger: r.logger}
 }
 
-// selectPlane makes r.plane the data plane of the current height.
-func (r *Replica) selectPlane() {
-	if r.plane == nil {
+// selectPlane makes r.plane the data plane that the rules of the current height require. It is the only place that tells
+// them apart. At the switch, the lanes take every pending transaction from the mempool, wherever segments have sent it.
+func (r *Replica) selectPlane(rulesConfig rules.Config) {
+	_, hasLanes := r.plane.(*laneplane.Plane)
+	switch {
+	case rulesConfig.HasLanes && !hasLanes:
+		r.plane = laneplane.New(r.getDisseminationConfig(), r.pacemaker, r.config.Nonce)
+	case r.plane == nil:
 		r.plane = segments.NewPlane(segments.Config{
 			Config: r.getDisseminationConfig(), Schedule: r.pacemaker, Assembler: r.assembler, ServeSegment: r.server.ServeSegment,
 		})
@@ -26,7 +33,7 @@ func (r *Replica) selectPlane() {
 
 // beginPlaneHeight returns the effects of the data plane.
 func (r *Replica) beginPlaneHeight(now time.Duration) effect.List {
-	r.followerLink.BeginHeight(r.current)
+	r.followerLink.BeginHeight(now, r.current, r.getBlockInterval())
 	r.assembler.BeginHeight(r.current, r.machine, r.plane)
 	return r.plane.BeginHeight(now, dissemination.Height{Parent: r.head, Current: r.current, Next: r.next, State: r.machine, NetworkHeight: r.table.NetworkHeight()})
 }
@@ -40,17 +47,19 @@ func (r *Replica) findExpectedProposer() *peers.Peer {
 }
 
 // findContents returns the contents that formed the block with blockHash, or nil if no proposal has shown them.
-func (r *Replica) findContents(blockHash protocol.Hash) *wire.Contents {
+// A copy ranks last, because its sender can add parts and exclude their transactions.
+func (r *Replica) findContents(blockHash protocol.Hash) (contents *wire.Contents) {
 	for proposed := range r.assembler.Proposals {
-		if proposed.Vote.BlockHash == blockHash && proposed.Payload != nil {
-			return &proposed.Contents
+		if proposed.Vote.BlockHash == blockHash && proposed.Payload != nil && (contents == nil || !proposed.IsCopy) {
+			contents = &proposed.Contents
 		}
 	}
-	return nil
+	return contents
 }
 
 func (r *Replica) advanceSending() {
-	conditions := dissemination.SendingConditions{UplinkRate: r.environment.GetUplinkRate(), IsRoundFailing: r.machine.Step() >= protocol.VoteTimeout}
+	hasComplained := len(r.pacemaker.ResendComplaint(r.table.Self().Key())) > 0
+	conditions := dissemination.SendingConditions{UplinkRate: r.environment.GetUplinkRate(), IsRoundFailing: r.machine.Step() >= protocol.VoteTimeout || hasComplained}
 	r.server.SetUplinkRate(conditions.UplinkRate, r.current.Len())
 	if r.current.IsValidator() && r.pacemaker.IsProposerKnown() {
 		conditions.Cutoffs = r.pacemaker.ListCutoffs()

@@ -67,7 +67,11 @@ func (d *deferredMessages) addMessage(sender *peers.Peer, message wire.Message) 
 	}
 }
 
-func isShard(message wire.Message) bool { return message.Kind() == wire.KindShard }
+// isShard includes the batches of lanes, which are as many.
+func isShard(message wire.Message) bool {
+	kind := message.Kind()
+	return kind == wire.KindShard || kind == wire.KindPackedShard || kind == wire.KindBatch || kind == wire.KindLaneForward
+}
 
 // findOldestOfClass returns the first of the shards, or of the other messages, and whether those have reached their bound.
 func findOldestOfClass(messages []wire.Message, selectsShards bool) (oldestIndex int, isFull bool) {
@@ -107,6 +111,10 @@ func computeBulkSize(message wire.Message) int {
 		return len(codec.Encode(message))
 	case wire.Forward:
 		return message.Transactions.ComputeSize()
+	case wire.Batch:
+		return len(message.Data) + message.Transactions.ComputeSize()
+	case wire.LaneForward:
+		return len(message.Data) + message.Transactions.ComputeSize()
 	}
 	return 0
 }

@@ -92,7 +92,8 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 		// A correct sender is at most two heights ahead of a proposer that it expects.
 		return message.Height == height+2
 	}
-	return false
+	// A validator that commits the last block of segments earlier already uses lanes.
+	return message.Kind().Capability() == wire.CapabilityLanes && message.Kind().WithoutRanges() == message.Kind()
 }
 
 // HandleMessage implements dissemination.DataPlane.

@@ -135,7 +135,7 @@ func TestForwarderScripts(t *testing.T) {
 		f, pool, link := p.forwarder, p.config.Pool, dissemination.NewFollowerLink(p.config.Config)
 		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() {
 			f.BeginHeight(n.Current)
-			link.BeginHeight(n.Current)
+			link.BeginHeight(n.Now, n.Current, time.Second)
 		}, Commands: consensustest.Commands{
 			"submit": func(a consensustest.Arguments) {
 				for _, entry := range buildBatch(n, a) {

@@ -47,6 +47,8 @@ type Config struct {
 	// PostponementMs, unless 0, replaces PostponementBlocks, and makes activation_delay count seconds of block time.
 	PostponementMs  uint64               `json:"postponement_ms,omitzero"`
 	ClosedProposals ClosedProposalLimits `json:"closed_proposals,omitzero"`
+	// HasLanes makes validators carry transactions in lanes instead of segments. It affects no block, so the digest omits it.
+	HasLanes bool `json:"-"`
 	// IsInRulesDigest makes a build with another Config signal another digest.
 	IsInRulesDigest bool `json:"is_in_rules_digest,omitzero"`
 }

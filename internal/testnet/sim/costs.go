@@ -30,7 +30,8 @@ const (
 
 // taskCosts holds the CPU time per transaction of each effect.Run, by name. Other tasks are free.
 var taskCosts = map[string]time.Duration{
-	"verify segments": 12_800, "plan block": 500, "assemble block": 300, "save block": 400, "commit block": 1700,
+	"verify segments": 12_800, "verify batches": 12_800, "cut batch": 12_800,
+	"plan block": 500, "assemble block": 300, "save block": 400, "commit block": 1700,
 	"execute own block": 10_000, "execute outline": 10_000, "validate block": 10_000,
 }
 
@@ -202,6 +203,10 @@ func computeWeightedSize(message wire.Message, size int) int {
 		if transactionSize = message.Transactions.ComputeSize(); message.Packed != nil {
 			transactionSize = len(message.Packed) * 2 / 3
 		}
+	case wire.Batch:
+		transactionSize = len(message.Data) * 2 / 3
+	case wire.LaneForward:
+		transactionSize = len(message.Data) * 2 / 3
 	case wire.Block:
 		transactionSize = message.Block.Transactions.ComputeSize()
 	case wire.Body:

@@ -3,12 +3,16 @@ package sim
 import (
 	"time"
 
+	"nerova.example/ledger/internal/consensus/lanes"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
+
+// maxForgedProposalDelay bounds the time from a forged outline to its proposal.
+const maxForgedProposalDelay = 100 * time.Millisecond
 
 // forgeProposals replaces a proposal with one or two others, which ignore any lock.
 func forgeProposals(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
@@ -41,18 +45,23 @@ func forgeProposals(p *process, message wire.Message, recipients []protocol.Publ
 // sendForgedProposal proposes block at the height and round of ballot.
 func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ballot, recipients []protocol.PublicKey) {
 	ballot.BlockHash = block.Header.ComputeHash()
-	segments := []protocol.Hash{p.sendForgedSegment(block, ballot.Round, recipients)}
 	s, header := p.simulation, block.Header
+	var contents wire.Contents
+	if s.hasLanes() {
+		contents.Ranges = wire.Ranges{p.sendForgedBatch(block, recipients)}
+	} else {
+		contents.Segments = []protocol.Hash{p.sendForgedSegment(block, ballot.Round, recipients)}
+	}
 	var delay time.Duration
 	if p.getAttackStream().drawBool(50) {
 		// The delay lets the recipients execute the outline, which is a second way to become a candidate.
-		delay = p.getAttackStream().drawDuration(0, 100*time.Millisecond)
+		delay = p.getAttackStream().drawDuration(0, maxForgedProposalDelay)
 		s.sendMessage(p, wire.Outline{
 			Height: header.Height, Round: ballot.Round, TimeMs: header.TimeMs, NextVersion: header.NextVersion,
-			TransactionCount: header.TransactionCount, Contents: wire.Contents{Segments: segments},
+			TransactionCount: header.TransactionCount, Contents: contents,
 		}, recipients)
 	}
-	proposal := wire.Proposal{Vote: p.forgeVote(ballot), Header: header, Contents: wire.Contents{Segments: segments}}
+	proposal := wire.Proposal{Vote: p.forgeVote(ballot), Header: header, Contents: contents}
 	p.scheduleEvent(delay, func() { s.sendMessage(p, proposal, recipients) })
 }
 
@@ -114,6 +123,29 @@ func (p *process) createInvalidPayload() protocol.Transactions {
 		payment = pending[len(pending)-1].transaction
 	}
 	return protocol.Transactions{corruptSignature(payment)}
+}
+
+// hasLanes reports whether the height that is being decided uses lanes.
+func (s *simulation) hasLanes() bool {
+	config, err := s.ledger.registry.FindConfig(s.ledger.system.Version)
+	requireNoError(err)
+	return config.HasLanes
+}
+
+// sendForgedBatch sends the transactions of block as a lane of their own. It sends them
+// twice, because a validator stores the batch of an unassigned owner only once a proposal names it.
+func (p *process) sendForgedBatch(block *protocol.Block, recipients []protocol.PublicKey) wire.Range {
+	s, membership := p.simulation, p.simulation.ledger.system.GetMembership()
+	layout := lanes.NewLayout(lanes.ListTerms(s.ledger.header.TimeMs, membership.ChangeCount)[0], membership.Validators, membership.Regions.Names)
+	owner, _ := membership.Validators.FindIndex(p.host.key.PublicKey())
+	position := wire.Position{Lane: wire.LaneID{Term: layout.Term(), Owner: uint16(owner), Nonce: p.getAttackStream().Uint32()}, Sequence: 1}
+	list := wire.PackList(sigverify.AttachHints(block.Transactions...), drawElement(p.getAttackStream(), broadcast.FormatPackedWithHints, broadcast.FormatPacked))
+	batch := wire.NewBatch(wire.BatchHeader{Position: position, Relays: layout.ListFirstRelays()}, list)
+	hash := batch.ComputeHash(s.ledger.system.Genesis)
+	batch.Signature = p.host.key.Sign(hash)
+	s.sendMessage(p, batch, recipients)
+	p.scheduleEvent(maxForgedProposalDelay+20*time.Millisecond, func() { s.sendMessage(p, batch, recipients) })
+	return wire.Range{Position: position, Count: 1, Tip: hash}
 }
 
 // sendForgedSegment sends all shards directly, in another order to each

@@ -23,14 +23,14 @@ func wasSuspended(s *simulation, target *host) bool {
 
 // TestFaultyProposersAreSuspended shows that the same proposers are suspended if they omit every sender.
 func TestProposerThatOmitsAMinorityOfSendersIsSuspended(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
+	runOnSeeds(t, useSegments(func(t *seededTest) {
 		s := newLoadedScenario(t, 7, release.Number, 50*time.Second, partialCensorship)
 		offerLoad(s, 100).runUntilSettled(t)
 		require.Positive(t, s.result.Counters["byzantine/"+partialCensorship.name])
 
 		suspendedCount := countSuspended(t, s)
 		require.Positive(t, suspendedCount, "no censoring proposer is suspended")
-	})
+	}))
 }
 
 // The proposer disconnects itself for one of its turns in 65.

@@ -14,12 +14,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
 )
 
 var (
 	firstSeedFlag = flag.Uint64("first-seed", 0, "first seed of each scenario")
 	seedCountFlag = flag.Uint64("seed-count", 4, "number of seeds of each scenario; the number of random schedules grows with it")
 	isReplay      = flag.Bool("replay", false, "run only -first-seed, and fail on a known failure too")
+	forcesLanes   = flag.Bool("lanes", false, "run each scenario at the latest protocol version, or through its activation")
 	isTraced      = flag.Bool("trace-scenario", false, "print the trace and messages of each scenario")
 )
 
@@ -111,6 +114,8 @@ type seededTest struct {
 	// currentMiss is the distance between the value and the limit of the running requireLess or requireAtMost.
 	currentMiss float64
 	simulations []*simulation
+	// usesSegments limits the simulations to lastSegmentVersion.
+	usesSegments bool
 }
 
 // requireLess is require.Less, and subjects a known failure to its maxMiss.
@@ -160,6 +165,12 @@ func (t *seededTest) FailNow() {
 // newSimulation checks the safety properties when t ends, whatever the scenario asserts. No known failure excuses them.
 func (t *seededTest) newSimulation(seed uint64, plan plan) *simulation {
 	options := Options{Seed: seed}
+	if t.usesSegments {
+		plan.genesisVersion, plan.targetVersion = min(plan.genesisVersion, lastSegmentVersion), min(plan.targetVersion, lastSegmentVersion)
+		plan.minRelease = release.Number
+	} else if *forcesLanes {
+		plan.genesisVersion, plan.targetVersion = release.Number-min(1, plan.targetVersion-plan.genesisVersion), release.Number
+	}
 	if *isTraced {
 		options.Trace, options.TracesMessages = t.Output(), true
 	}
@@ -191,6 +202,17 @@ func (t *seededTest) requireNoViolation(result Result) {
 func runCaseOnSeeds(t *testing.T, name string, scenario func(*seededTest)) {
 	t.Helper()
 	t.Run(name, func(t *testing.T) { runOnSeeds(t, scenario) })
+}
+
+// lastSegmentVersion is the last protocol version without lanes.
+const lastSegmentVersion = 5
+
+// useSegments returns scenario for the latest release at lastSegmentVersion.
+func useSegments(scenario func(*seededTest)) func(*seededTest) {
+	return func(t *seededTest) {
+		t.usesSegments = true
+		scenario(t)
+	}
 }
 
 // runOnSeeds runs scenario on consecutive seeds, in parallel. Every assertion must hold on

@@ -19,6 +19,7 @@ func Define() rules.Definition {
 	definition := v5.Define()
 	definition.Version = 6
 	definition.Vectors = vectors
+	definition.Config.HasLanes = true
 	definition.Config.Payments = rules.PaymentLimits{
 		MaxIDLength: record.MaxIDLength, MaxListSize: record.MaxListSize, MaxCreationLeadMs: protocol.MaxCreationLeadMs,
 		DefaultRetentionMs: protocol.DefaultPaymentRetentionMs,

@@ -84,9 +84,11 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	header := empty.Header
 	header.TransactionCount, header.PayloadHash = uint32(len(transactions)), transactions.ComputeHash()
 	r.assembler.RecordOtherBlock()
-	id, shards := r.plane.(*segments.Plane).PublishUnchecked(transactions)
-	r.perform(shards)
-	r.requestProposal(wire.Proposal{Header: header, Contents: wire.Contents{Segments: []protocol.Hash{id}}})
+	contents, effects := r.plane.(interface {
+		PublishUnchecked(protocol.Transactions) (wire.Contents, effect.List)
+	}).PublishUnchecked(transactions)
+	r.perform(effects)
+	r.requestProposal(wire.Proposal{Header: header, Contents: contents})
 	r.logger.Info("injected a fault", "height", r.current.Height())
 	return header.ComputeHash()
 }

@@ -3,6 +3,7 @@ package segments
 import (
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -16,8 +17,8 @@ func (p *Plane) ListQueued() protocol.Transactions {
 	return queued
 }
 
-// PublishUnchecked disseminates transactions as one segment of round 0, and returns its ID.
-func (p *Plane) PublishUnchecked(transactions protocol.Transactions) (protocol.Hash, effect.List) {
+// PublishUnchecked disseminates transactions as one segment of round 0, and returns the contents that name it.
+func (p *Plane) PublishUnchecked(transactions protocol.Transactions) (wire.Contents, effect.List) {
 	b := p.builder
 	sent, effects := b.store.publishSegment(b.current.view.Height(), 0, sigverify.AttachHints(transactions...), false)
 	encoding := effects[0].(effect.Run)
@@ -25,5 +26,5 @@ func (p *Plane) PublishUnchecked(transactions protocol.Transactions) (protocol.H
 		panic(err)
 	}
 	shards := encoding.Done(0)
-	return sent.id, shards
+	return wire.Contents{Segments: []protocol.Hash{sent.id}}, shards
 }
