@@ -7,7 +7,6 @@ import (
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
-	"nerova.example/ledger/protocol/codec"
 )
 
 const (
@@ -108,7 +107,7 @@ func computeBulkSize(message wire.Message) int {
 	case wire.Shard:
 		return len(message.Data)
 	case wire.Bundle:
-		return len(codec.Encode(message))
+		return message.EstimateSize()
 	case wire.Forward:
 		return message.Transactions.ComputeSize()
 	case wire.Batch:

@@ -34,9 +34,9 @@ func assignCollectors(view *peers.View) (assigned assignment) {
 	if groups := listGroups(view); groups == nil {
 		assigned.collectors = sampleCollectors(view)
 	} else {
-		isLive := selectLivenessTest(view)
+		livenessTests := listLivenessTests(view)
 		for _, group := range groups {
-			collectors := selectGroupCollectors(view, group, isLive)
+			collectors := selectGroupCollectors(view, group, livenessTests)
 			assigned.collectors = append(assigned.collectors, collectors...)
 			if slices.Contains(group, view.SelfIndex()) {
 				assigned.group, assigned.groupCollectors = group, collectors
@@ -89,30 +89,37 @@ func listGroups(view *peers.View) (groups [][]int) {
 	return groups
 }
 
-// selectLivenessTest judges collectors as the pacemaker judges proposers, by facts on which nearly all validators agree.
-// A disagreement costs time only if it concerns both collectors of a group.
-func selectLivenessTest(view *peers.View) func(validatorIndex int) bool {
-	isVoting := func(index int) bool { return view.IsOffering(index) && view.HasVotedRecently(index) }
-	// A node that has just started has seen no votes, and at genesis no offer has begun.
-	for _, test := range []func(int) bool{isVoting, view.IsOffering} {
-		if view.ExceedsOneThird(test) {
-			return test
-		}
+// listLivenessTests judges collectors as the pacemaker judges proposers, by facts on which nearly all validators agree.
+// A disagreement costs time only if it concerns both collectors of a group. A later test applies where too few pass the first.
+func listLivenessTests(view *peers.View) []func(validatorIndex int) bool {
+	if !view.ExceedsOneThird(view.HasVotedRecently) {
+		// A node that has just started has seen no votes, and at genesis no offer has begun.
+		return []func(int) bool{view.IsOffering, view.IsAvailable}
 	}
-	return view.IsAvailable
+	return []func(int) bool{
+		func(index int) bool { return view.IsOffering(index) && view.HasVotedRecently(index) },
+		// A validator that lags has paused its offer, but is still faster than a collector in another region.
+		view.IsVotingSteadily,
+	}
 }
 
 // selectGroupCollectors returns up to two live members of group. The first rotates with each height, and its distance
 // to the second with each rotation, so that no two validators always serve together.
-func selectGroupCollectors(view *peers.View, group []int, isLive func(validatorIndex int) bool) (collectors []*peers.Peer) {
+func selectGroupCollectors(view *peers.View, group []int, livenessTests []func(validatorIndex int) bool) (collectors []*peers.Peer) {
 	height, size := view.Height(), uint64(len(group))
-	for _, start := range [...]uint64{height, height + 1 + height/size%max(size-1, 1)} {
-		for offset := range size {
-			index := group[(start+offset)%size]
-			if member := view.At(index); isLive(index) && !slices.Contains(collectors, member) {
-				collectors = append(collectors, member)
-				break
+	findLive := func(start uint64) *peers.Peer {
+		for _, isLive := range livenessTests {
+			for offset := range size {
+				if index := group[(start+offset)%size]; isLive(index) && !slices.Contains(collectors, view.At(index)) {
+					return view.At(index)
+				}
 			}
+		}
+		return nil
+	}
+	for _, start := range [...]uint64{height, height + 1 + height/size%max(size-1, 1)} {
+		if member := findLive(start); member != nil {
+			collectors = append(collectors, member)
 		}
 	}
 	return collectors

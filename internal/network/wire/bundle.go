@@ -149,3 +149,19 @@ func (m Bundle) AllVotes(yield func(protocol.Vote) bool) {
 		}
 	}
 }
+
+// EstimateSize returns an upper bound on the size of the encoding, without producing it.
+func (m Bundle) EstimateSize() int {
+	const maxFixedSize, entrySize = 64, 2 + protocol.SignatureSize
+	size := maxFixedSize
+	for _, signed := range m.Votes {
+		size += maxFixedSize + entrySize*len(signed.Signatures)
+	}
+	for _, signed := range m.Notices {
+		size += maxFixedSize + len(signed.Statement.Acknowledged) + entrySize*len(signed.Signatures)
+	}
+	if m.Certificate != nil {
+		size += maxFixedSize + entrySize*len(m.Certificate.Signatures)
+	}
+	return size
+}
