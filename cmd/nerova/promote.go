@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/nodeinfo"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
 func newPromoteCommand() *cobra.Command {
@@ -32,4 +34,23 @@ func newPromoteCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// writePair prints nothing for a node with an embedded signer.
+func writePair(w io.Writer, pair *nerovav1.Pair) {
+	if pair == nil {
+		return
+	}
+	role := "standby"
+	if pair.GetIsActive() {
+		role = "active node"
+	}
+	fmt.Fprintf(w, "Role:\t%s\n", role)
+	switch state := pair.GetPartnerState(); {
+	case state == string(nodeinfo.PartnerNone):
+	case pair.GetPartnerName() == "":
+		fmt.Fprintf(w, "Partner:\t%s\n", state)
+	default:
+		fmt.Fprintf(w, "Partner:\t%s is %s, on release %d at height %d\n", pair.GetPartnerName(), state, pair.GetPartnerRelease(), pair.GetPartnerHeight())
+	}
 }

@@ -108,6 +108,7 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	if status.GetReason() != "" {
 		fmt.Fprintf(w, "Reason:\t%s\n", status.GetReason())
 	}
+	writePair(w, status.GetPair())
 	if r.StopHeight != 0 {
 		fmt.Fprintf(w, "Warning:\tthe node stops after height %d; install a release that supports the scheduled protocol version\n", r.StopHeight)
 	}

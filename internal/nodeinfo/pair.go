@@ -3,9 +3,8 @@ package nodeinfo
 // Pair describes a node with a remote signer, and the other node of that signer.
 type Pair struct {
 	// IsActive is false for a standby.
-	IsActive      bool
-	ReachesSigner bool
-	Partner       Partner
+	IsActive bool
+	Partner  Partner
 }
 
 // Partner is the other node of a signer, as of its last request there.

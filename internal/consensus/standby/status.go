@@ -83,7 +83,7 @@ func (s *Supervisor) ReportStatus(done func(nodeinfo.Status)) {
 
 // DescribePair returns the node's role, and the state of its signer and its partner.
 func (s *Supervisor) DescribePair() *nodeinfo.Pair {
-	return &nodeinfo.Pair{IsActive: s.role.isActive(), ReachesSigner: s.pollErr == nil && s.signerState.Nonce != 0, Partner: s.describePartner()}
+	return &nodeinfo.Pair{IsActive: s.role.isActive(), Partner: s.describePartner()}
 }
 
 // removePeer omits the partner, and keeps the indexes of the missing links valid.

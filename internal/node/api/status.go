@@ -26,6 +26,12 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 		PendingCount: uint32(status.PendingCount), EvidenceCount: uint32(status.EvidenceCount),
 		ClockSkewMs: convertToMilliseconds(status.ClockSkew), Storage: encodeStorage(status.Storage),
 	}
+	if pair := status.Pair; pair != nil {
+		response.Pair = &nerovav1.Pair{
+			IsActive: pair.IsActive, PartnerState: string(pair.Partner.State), PartnerName: pair.Partner.Name,
+			PartnerRelease: uint32(pair.Partner.Release), PartnerHeight: pair.Partner.Height,
+		}
+	}
 	response.TotalPower = system.Validators.TotalPower()
 	response.Operator, response.Power = findOperatorAndPower(system.Validators, status.PublicKey)
 	for _, version := range status.Supported {

@@ -24,7 +24,7 @@ type RestartVerdict struct {
 }
 
 // nonVotingModes do not end by themselves, unlike starting or catching up.
-var nonVotingModes = []nodeinfo.Mode{nodeinfo.ModeFollowing, nodeinfo.ModeDiverged, nodeinfo.ModeUnsupportedVersion, nodeinfo.ModeDuplicateKey}
+var nonVotingModes = []nodeinfo.Mode{nodeinfo.ModeFollowing, nodeinfo.ModeStandby, nodeinfo.ModeDiverged, nodeinfo.ModeUnsupportedVersion, nodeinfo.ModeDuplicateKey}
 
 // EvaluateRestart decides whether the validators that selectors match, or the
 // reporting node if there is no selector, can stop. Beyond the quorum, reservePercent of the

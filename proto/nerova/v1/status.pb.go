@@ -102,7 +102,9 @@ type GetStatusResponse struct {
 	// The validators that rank last as proposers at the next height.
 	Suspensions []*Suspension `protobuf:"bytes,40,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// Absent before release 4.
-	Storage       *Storage `protobuf:"bytes,60,opt,name=storage,proto3" json:"storage,omitempty"`
+	Storage *Storage `protobuf:"bytes,60,opt,name=storage,proto3" json:"storage,omitempty"`
+	// Absent unless the node has a remote signer.
+	Pair          *Pair `protobuf:"bytes,70,opt,name=pair,proto3" json:"pair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,93 @@ func (x *GetStatusResponse) GetStorage() *Storage {
 	return nil
 }
 
+func (x *GetStatusResponse) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+// The role of a node with a remote signer, and the other node of that signer.
+type Pair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False for a standby.
+	IsActive bool `protobuf:"varint,1,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// "none", "active", "ready", "lagging", "missing", or "unknown" while the signer is unreachable.
+	PartnerState string `protobuf:"bytes,2,opt,name=partner_state,json=partnerState,proto3" json:"partner_state,omitempty"`
+	// These describe the partner at its last request to the signer. The name is that of its credential.
+	PartnerName    string `protobuf:"bytes,3,opt,name=partner_name,json=partnerName,proto3" json:"partner_name,omitempty"`
+	PartnerRelease uint32 `protobuf:"varint,4,opt,name=partner_release,json=partnerRelease,proto3" json:"partner_release,omitempty"`
+	PartnerHeight  uint64 `protobuf:"varint,5,opt,name=partner_height,json=partnerHeight,proto3" json:"partner_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Pair) Reset() {
+	*x = Pair{}
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pair) ProtoMessage() {}
+
+func (x *Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
+func (*Pair) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pair) GetIsActive() bool {
+	if x != nil {
+		return x.IsActive
+	}
+	return false
+}
+
+func (x *Pair) GetPartnerState() string {
+	if x != nil {
+		return x.PartnerState
+	}
+	return ""
+}
+
+func (x *Pair) GetPartnerName() string {
+	if x != nil {
+		return x.PartnerName
+	}
+	return ""
+}
+
+func (x *Pair) GetPartnerRelease() uint32 {
+	if x != nil {
+		return x.PartnerRelease
+	}
+	return 0
+}
+
+func (x *Pair) GetPartnerHeight() uint64 {
+	if x != nil {
+		return x.PartnerHeight
+	}
+	return 0
+}
+
 type Suspension struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -338,7 +427,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +439,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +452,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Suspension) GetPublicKey() string {
@@ -406,7 +495,7 @@ type SyncProgress struct {
 
 func (x *SyncProgress) Reset() {
 	*x = SyncProgress{}
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +507,7 @@ func (x *SyncProgress) String() string {
 func (*SyncProgress) ProtoMessage() {}
 
 func (x *SyncProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +520,7 @@ func (x *SyncProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncProgress.ProtoReflect.Descriptor instead.
 func (*SyncProgress) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SyncProgress) GetStage() string {
@@ -497,7 +586,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +598,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +611,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -617,7 +706,7 @@ type GetUpgradeStatusRequest struct {
 
 func (x *GetUpgradeStatusRequest) Reset() {
 	*x = GetUpgradeStatusRequest{}
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +718,7 @@ func (x *GetUpgradeStatusRequest) String() string {
 func (*GetUpgradeStatusRequest) ProtoMessage() {}
 
 func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +731,7 @@ func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 type GetUpgradeStatusResponse struct {
@@ -674,7 +763,7 @@ type GetUpgradeStatusResponse struct {
 
 func (x *GetUpgradeStatusResponse) Reset() {
 	*x = GetUpgradeStatusResponse{}
-	mi := &file_nerova_v1_status_proto_msgTypes[6]
+	mi := &file_nerova_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +775,7 @@ func (x *GetUpgradeStatusResponse) String() string {
 func (*GetUpgradeStatusResponse) ProtoMessage() {}
 
 func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[6]
+	mi := &file_nerova_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +788,7 @@ func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetUpgradeStatusResponse) GetHeight() uint64 {
@@ -808,7 +897,7 @@ type OperatorReadiness struct {
 
 func (x *OperatorReadiness) Reset() {
 	*x = OperatorReadiness{}
-	mi := &file_nerova_v1_status_proto_msgTypes[7]
+	mi := &file_nerova_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +909,7 @@ func (x *OperatorReadiness) String() string {
 func (*OperatorReadiness) ProtoMessage() {}
 
 func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[7]
+	mi := &file_nerova_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +922,7 @@ func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorReadiness.ProtoReflect.Descriptor instead.
 func (*OperatorReadiness) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OperatorReadiness) GetOperator() string {
@@ -883,7 +972,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x17nerova/v1/storage.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xcf\a\n" +
+	"\x10GetStatusRequest\"\xf4\a\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -916,7 +1005,14 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"totalPower\x12\x19\n" +
 	"\bcan_sign\x18! \x01(\bR\acanSign\x127\n" +
 	"\vsuspensions\x18( \x03(\v2\x15.nerova.v1.SuspensionR\vsuspensions\x12,\n" +
-	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\"f\n" +
+	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\x12#\n" +
+	"\x04pair\x18F \x01(\v2\x0f.nerova.v1.PairR\x04pair\"\xbb\x01\n" +
+	"\x04Pair\x12\x1b\n" +
+	"\tis_active\x18\x01 \x01(\bR\bisActive\x12#\n" +
+	"\rpartner_state\x18\x02 \x01(\tR\fpartnerState\x12!\n" +
+	"\fpartner_name\x18\x03 \x01(\tR\vpartnerName\x12'\n" +
+	"\x0fpartner_release\x18\x04 \x01(\rR\x0epartnerRelease\x12%\n" +
+	"\x0epartner_height\x18\x05 \x01(\x04R\rpartnerHeight\"f\n" +
 	"\n" +
 	"Suspension\x12\x1d\n" +
 	"\n" +
@@ -986,29 +1082,31 @@ func file_nerova_v1_status_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_status_proto_rawDescData
 }
 
-var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: nerova.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: nerova.v1.GetStatusResponse
-	(*Suspension)(nil),               // 2: nerova.v1.Suspension
-	(*SyncProgress)(nil),             // 3: nerova.v1.SyncProgress
-	(*Peer)(nil),                     // 4: nerova.v1.Peer
-	(*GetUpgradeStatusRequest)(nil),  // 5: nerova.v1.GetUpgradeStatusRequest
-	(*GetUpgradeStatusResponse)(nil), // 6: nerova.v1.GetUpgradeStatusResponse
-	(*OperatorReadiness)(nil),        // 7: nerova.v1.OperatorReadiness
-	(*Storage)(nil),                  // 8: nerova.v1.Storage
+	(*Pair)(nil),                     // 2: nerova.v1.Pair
+	(*Suspension)(nil),               // 3: nerova.v1.Suspension
+	(*SyncProgress)(nil),             // 4: nerova.v1.SyncProgress
+	(*Peer)(nil),                     // 5: nerova.v1.Peer
+	(*GetUpgradeStatusRequest)(nil),  // 6: nerova.v1.GetUpgradeStatusRequest
+	(*GetUpgradeStatusResponse)(nil), // 7: nerova.v1.GetUpgradeStatusResponse
+	(*OperatorReadiness)(nil),        // 8: nerova.v1.OperatorReadiness
+	(*Storage)(nil),                  // 9: nerova.v1.Storage
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
-	4, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
-	3, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
-	2, // 2: nerova.v1.GetStatusResponse.suspensions:type_name -> nerova.v1.Suspension
-	8, // 3: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
-	7, // 4: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
+	4, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
+	3, // 2: nerova.v1.GetStatusResponse.suspensions:type_name -> nerova.v1.Suspension
+	9, // 3: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
+	2, // 4: nerova.v1.GetStatusResponse.pair:type_name -> nerova.v1.Pair
+	8, // 5: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -1023,7 +1121,7 @@ func file_nerova_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_status_proto_rawDesc), len(file_nerova_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
