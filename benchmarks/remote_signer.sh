@@ -24,7 +24,7 @@ cat >"$run_directory/remote" <<-SCRIPT
 	\$nerova signer init --home \$signer --listen-address unix:socket --metrics-address '' --key \$3/node.key --genesis \$3/genesis.json
 	\$nerova signer authorize --home \$signer primary --address \$address --output \$signer.toml
 	setpriv --pdeathsig KILL \$nerova signer run --home \$signer &
-	setpriv --pdeathsig KILL $directory/delayproxy -listen \$address -target \$signer/socket -delay ${DELAY:-1ms} &
+	setpriv --pdeathsig KILL $directory/delayproxy -listen \$address -target \$signer/socket -delay ${DELAY:-500us} &
 	until \$nerova signer connect --home \$3 \$signer.toml; do sleep 0.1; done
 	exec \$nerova "\$@"
 SCRIPT
@@ -35,7 +35,7 @@ jq -n --argjson interval "$interval_ms" --arg binary "$run_directory/$mode" --ar
 status=0
 "$directory/nerova-6" devnet run --scenario "$run_directory/scenario.json" --release-directory "$directory" --directory "$run_directory/run" \
 	--node-env "INDEX={index}" --rate "${RATE:-3000}" --duration "${DURATION_SECONDS:-30}s" "$@" >"$run_directory/output" 2>&1 || status=$?
-[[ $status == 0 ]] || tail "$run_directory/output" >&2
+[[ $status == 0 && -z ${VERBOSE:-} ]] || tail -n 60 "$run_directory/output" >&2
 
 # shellcheck disable=SC2016 # These are jq variables.
 jq -cn --argjson from "$start_second" --arg name "$mode/$interval_ms" --slurpfile report "$run_directory/run/report.json" '

@@ -6,6 +6,8 @@ import (
 	"log"
 	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 type chunk struct {
@@ -36,13 +38,20 @@ func main() {
 	}
 }
 
+// sleepUntil avoids Go's timers, which can be a millisecond late in an idle process.
+func sleepUntil(deadline time.Time) {
+	for time.Now().Before(deadline) {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(max(time.Until(deadline), 0).Nanoseconds())))
+	}
+}
+
 func forwardStream(destination, source net.Conn, delay time.Duration) {
 	chunks := make(chan chunk, 1024)
 	defer close(chunks)
 	go func() {
 		defer destination.Close()
 		for next := range chunks {
-			time.Sleep(time.Until(next.dueAt))
+			sleepUntil(next.dueAt)
 			_, _ = destination.Write(next.data) // The other direction notices a closed connection.
 		}
 	}()
