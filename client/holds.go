@@ -63,9 +63,16 @@ type Reservation struct {
 	HashLock protocol.Hash
 }
 
-// BuildOperation returns the operation that reserves r for payer. blockTime is the estimate from which Duration counts.
+// maxEstimateLag exceeds the age that the latest block has when it arrives, by which EstimateBlockTime is early.
+const maxEstimateLag = 15 * time.Second
+
+// BuildOperation returns the operation that reserves r for payer. Duration counts from blockTime, or
+// from the local time if that is slightly later: a hold of a second would otherwise end before its block.
 func (r Reservation) BuildOperation(payer protocol.Address, blockTime time.Time) (hold.Reserve, error) {
 	details, err := Payment{ID: r.ID, From: r.From, Reference: r.Reference, MessageDigest: r.MessageDigest, CreatedAt: r.CreatedAt}.buildDetails()
+	if lag := time.Since(blockTime.Round(0)); lag > 0 && lag < maxEstimateLag {
+		blockTime = blockTime.Add(lag)
+	}
 	if r.Deadline.IsZero() {
 		r.Deadline = blockTime.Add(r.Duration)
 	}

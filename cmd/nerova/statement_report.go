@@ -33,8 +33,10 @@ type statementEntryReport struct {
 }
 
 var duplicateNotes = map[protocol.ResultCode]string{
-	protocol.ResultKeyConsumed: "duplicate: an earlier payment with this key succeeded",
-	protocol.ResultAlreadyPaid: "duplicate: an earlier payment with this ID and these contents succeeded",
+	protocol.ResultKeyConsumed:  "duplicate: an earlier payment with this key succeeded",
+	protocol.ResultAlreadyPaid:  "duplicate: an earlier payment with this ID and these contents succeeded",
+	protocol.ResultHoldReserved: "duplicate: an earlier transaction reserved this hold",
+	protocol.ResultHoldSettled:  "moved nothing: an earlier transaction settled this hold",
 }
 
 func formatPosition(position client.Position) string {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,8 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/hold"
@@ -36,6 +40,46 @@ func repeatUntilKnown[T any](ctx context.Context, call func() (T, error)) (T, er
 		if result, err := call(); !errors.Is(err, client.ErrOutcomeUnknown) || ctx.Err() != nil {
 			return result, err
 		}
+	}
+}
+
+// receiveHoldEntry returns the first entry of query, and the position that resumes the stream.
+func receiveHoldEntry(t *testing.T, ledger *client.Client, query client.HoldQuery) (client.StatementEntry, client.Position) {
+	for batch, err := range ledger.StreamHolds(t.Context(), query) {
+		if require.NoError(t, err); len(batch.Entries) > 0 {
+			require.Len(t, batch.Entries, 1)
+			return batch.Entries[0], batch.Next
+		}
+	}
+	panic("a stream without ToHeight has ended")
+}
+
+func TestPayeeSettlesAHoldFromAResumedStream(t *testing.T) {
+	t.Parallel()
+	p, ctx, payee := startPayer(t, latestRelease), t.Context(), deriveAddress(2)
+	service := nerovav1connect.NewLedgerServiceClient(http.DefaultClient, p.network.ListEndpoints()[0], connect.WithProtoJSON())
+	query, payeeLedger := client.HoldQuery{Accounts: map[protocol.Address]bool{payee: true}}, p.newClient(client.Config{})
+	for _, query.UsesIndex = range []bool{false, true} {
+		reservation := newReservation(fmt.Sprint("index-", query.UsesIndex), 2, time.Hour)
+		reserved, err := p.ledger.Reserve(ctx, reservation, loadgen.DeriveKey(1))
+		require.NoError(t, err)
+		var entry client.StatementEntry
+		entry, query.From = receiveHoldEntry(t, payeeLedger, query)
+		require.Equal(t, reserved.Hold, *entry.Payment.Hold)
+		balance, err := service.GetBalance(ctx, &nerovav1.GetBalanceRequest{Address: reserved.Payer.String(), MinHeight: reserved.RecordHeight})
+		require.NoError(t, err)
+		require.Equal(t, "10", balance.GetHeldAmount())
+
+		settled, err := payeeLedger.SettleHold(ctx, payee, hold.Settle{Hold: *entry.Payment.Hold}, loadgen.DeriveKey(2))
+		require.NoError(t, err)
+		entry, query.From = receiveHoldEntry(t, payeeLedger, query)
+		require.Equal(t, settled.Receipt.Result, entry.Receipt.Result)
+		response, err := service.GetHold(ctx, &nerovav1.GetHoldRequest{Payer: reserved.Payer.String(), PaymentId: reserved.ID, MinHeight: settled.RecordHeight})
+		require.NoError(t, err)
+		require.Equal(t, []string{"settled", "10", payee.String()}, []string{response.GetStatus(), response.GetSettledAmount(), response.GetHold().GetResolver()})
+		canceled, err := p.ledger.CancelPayment(ctx, client.Payment{ID: reserved.ID}, loadgen.DeriveKey(1))
+		require.NoError(t, err)
+		require.True(t, canceled.IsPaid && canceled.Status == client.HoldSettled)
 	}
 }
 

@@ -6,7 +6,14 @@ import { createKeyQuery, readCurrentState, type StateQuery } from "./current-sta
 import { encodeBytes32, hexToBytes } from "./encoding.js";
 import { OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
 import type { Hold } from "./hold-formats.js";
-import { Holds, type HoldResult, type HoldState, type Repayment, type Reservation } from "./holds.js";
+import {
+  Holds,
+  selectStartMs,
+  type HoldResult,
+  type HoldState,
+  type Repayment,
+  type Reservation,
+} from "./holds.js";
 import type { KeyStatus } from "./idempotency.js";
 import { fetchKeyStatuses } from "./key-statuses.js";
 import { formatAddress, parseAddress, selectAccount, type Signer } from "./keys.js";
@@ -260,7 +267,7 @@ export class Client {
   ): Promise<HoldResult> {
     return this.#pool.runWithDeadline(async () => {
       const deadlineMs =
-        reservation.deadlineMs ?? (await this.estimateBlockTimeMs()) + reservation.durationMs;
+        reservation.deadlineMs ?? selectStartMs(await this.estimateBlockTimeMs()) + reservation.durationMs;
       return this.#holds.reserve({ ...reservation, type: "reserve", paymentId, deadlineMs }, signers);
     });
   }

@@ -68,6 +68,14 @@ const REQUESTED_STATUSES = {
   expire: "expired",
 } as const;
 
+const MAX_ESTIMATE_LAG_MS = 15_000n;
+
+/** The estimate of the block time is early by the age of the latest block, so a slightly later local time is better. */
+export function selectStartMs(estimateMs: bigint): bigint {
+  const lagMs = BigInt(Date.now()) - estimateMs;
+  return lagMs > 0n && lagMs < MAX_ESTIMATE_LAG_MS ? estimateMs + lagMs : estimateMs;
+}
+
 export class Holds {
   constructor(
     private readonly context: PaymentContext,

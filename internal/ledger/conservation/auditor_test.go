@@ -13,7 +13,9 @@ import (
 	"nerova.example/ledger/internal/ledger/rules/rulestest"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -101,6 +103,21 @@ func TestDefectiveWritesAreDetected(t *testing.T) {
 		violation := executed.checkConservation()
 		require.ErrorContains(t, violation.Cause, expected)
 		require.Empty(t, violation.TransactionIndexes)
+	}
+}
+
+func TestHeldAmountsCountTowardTheSupply(t *testing.T) {
+	const balanceIndex, heldIndex = 0, 1
+	for omittedIndex, expected := range map[int]string{balanceIndex: "creates units", heldIndex: "destroys units"} {
+		chain, err := conformance.NewChain(release.NewRegistry(), record.Version, []uint64{1}, 1)
+		require.NoError(t, err)
+		terms := hold.Terms{DeadlineMs: chain.Header.TimeMs + 5000, DurationMs: 5000, Payee: conformance.DeriveAddress(1), Amount: protocol.NewAmount(5)}
+		input := chain.NewInput(chain.SignOperation(hold.Reserve{Terms: terms, Details: record.Details{ID: "a"}}, conformance.DeriveAccountKey(0)))
+		auditor := conservation.NewAuditor(chain.State, input.Transactions, 0)
+		execution, err := chain.Registry.Execute(chain.System, auditor, input)
+		require.NoError(t, err)
+		execution.Writes = slices.Delete(execution.Writes, omittedIndex, omittedIndex+1)
+		require.ErrorContains(t, auditor.CheckChanges(chain.System, &execution.Changes).Cause, expected)
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *Sweeper) collectExpired(state *State, prefix trie.Prefix) error {
 		if err != nil {
 			return err
 		}
-		// The last slice ends with the flags and the signers of all accounts, among which one record in 2^31 stays.
+		// The last slice ends with the deadlines of holds and the flags and signers of all accounts, among which three records in 2^32 stay.
 		if protocol.IsAccountSettingsKey(&entry.Key) {
 			return nil
 		}
