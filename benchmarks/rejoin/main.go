@@ -49,6 +49,7 @@ func main() {
 	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1 to nerova-6")
 	flag.IntVar(&s.BlockCount, "blocks", 20_000, "number of generated blocks")
 	flag.IntVar(&s.TransactionsPerBlock, "transactions", 3000, "payments per generated block")
+	flag.Uint64Var(&s.IntervalMs, "block-interval-ms", scenario.DefaultBlockIntervalMs, "block interval of the network and of the generated blocks")
 	flag.Uint64Var(&s.accountCount, "accounts", 10_000_000, "number of accounts")
 	flag.Uint64Var(&s.fillerCount, "filler-balances", 0, "further balances, which only enlarge the state")
 	flag.IntVar(&s.initialVersion, "initial-version", 3, "protocol version of genesis; the generated blocks activate the next two")
@@ -147,6 +148,7 @@ func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
 	}
 	log.Printf("generating %d accounts and %d blocks of %d payments", s.accountCount, s.BlockCount, s.TransactionsPerBlock)
 	plan := scenario.New(s.serverCount+1, s.initialVersion)
+	plan.BlockIntervalMs = s.IntervalMs
 	plan.Binaries = map[int]string{s.initialVersion: "nerova-6"}
 	if s.serverCount == 1 {
 		plan.Power.List = []uint64{1, loneServerPower}
@@ -165,7 +167,7 @@ func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
 	if err := errors.Join(homeErr, pathErr, network.ApplyEvent(newEvent(scenario.Kill, fixture.ReturningIndex))); err != nil {
 		return "", err
 	}
-	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/fixture.BlockIntervalMs
+	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/s.GetIntervalMs()
 	nodeSettings.History.RetainedBlocks = s.retainedBlockCount
 	nodeSettings.GenesisBalances = ""
 	dataDirectory, err := os.MkdirTemp(parent, "returning-")

@@ -16,7 +16,7 @@ import (
 func newUpgradeCommand() *cobra.Command {
 	statusCommand := &cobra.Command{
 		Use:   "status",
-		Short: "Print readiness by operator, the missing power and the scheduled activation",
+		Short: "Print readiness by operator, the scheduled activation, and each validator's build and votes",
 		Args:  cobra.NoArgs,
 	}
 	setClientAction(statusCommand, func(ledger *client.Client, _ []string) error {
@@ -51,6 +51,12 @@ func writeUpgradeStatus(w io.Writer, status *nerovav1.GetUpgradeStatusResponse) 
 	} else {
 		fmt.Fprintf(w, "Activation:\tafter height %d, about %s\n", status.GetScheduledHeight(), formatUnixMs(status.GetEstimatedTimeMs()))
 	}
+	if status.GetNotBeforeMs() != 0 {
+		fmt.Fprintf(w, "Not before:\t%s, by governance\n", formatUnixMs(status.GetNotBeforeMs()))
+	}
+	if slip := status.GetSlip(); slip != nil {
+		fmt.Fprintf(w, "Slips:\t%d, the last at height %d: %s\n", slip.GetCount(), slip.GetHeight(), slip.GetReason())
+	}
 	if protocol.Version(status.GetNextVersion()) == record.Version {
 		fmt.Fprintln(w, "Before activation:\tupgrade every client that reads blocks or statements, such as 'nerova credits': release 5 stops at the first transaction of a new format")
 		fmt.Fprintln(w, "After activation:\tan account needs 'nerova account migrate' before release 6 pays its payment IDs")
@@ -60,4 +66,5 @@ func writeUpgradeStatus(w io.Writer, status *nerovav1.GetUpgradeStatusResponse) 
 		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%d\n", operator.GetOperator(), operator.GetReadyCount(),
 			operator.GetValidatorCount(), operator.GetReadyPower(), operator.GetPower(), operator.GetMismatchedPower())
 	}
+	writeValidatorStates(w, status.GetValidators())
 }

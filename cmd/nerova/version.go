@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +23,7 @@ func newVersionCommand() *cobra.Command {
 				GoVersion         string                   `json:"go_version"`
 				Versions          []protocol.VersionDigest `json:"protocol_versions"`
 				LastFrozenVersion int                      `json:"last_frozen_version"`
-			}{release.Number, readBuildCommit(), runtime.Version(), release.NewRegistry().Supported(), min(release.Number, release.LastFrozenVersion)}
+			}{release.Number, release.GetCommit(), runtime.Version(), release.NewRegistry().Supported(), min(release.Number, release.LastFrozenVersion)}
 			return printResult(command, result, func(w io.Writer) {
 				fmt.Fprintf(w, "Release:\t%d\nCommit:\t%s\nGo:\t%s\n", result.Release, result.Commit, result.GoVersion)
 				for _, version := range result.Versions {
@@ -36,19 +35,4 @@ func newVersionCommand() *cobra.Command {
 			})
 		},
 	}
-}
-
-// readBuildCommit returns "unknown" for a binary that was built without .git.
-func readBuildCommit() string {
-	commit, suffix := "unknown", ""
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				commit = setting.Value
-			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
-				suffix = "+modified"
-			}
-		}
-	}
-	return commit + suffix
 }

@@ -118,10 +118,10 @@ groups:
       # Pause upgrades. The dashboard names the transaction and each side's releases. See
       # docs/runbooks/divergence.md.
       - alert: NerovaResultsDisagree
-        expr: nerova_divergence_height > 0 and nerova_height - nerova_divergence_height < 600
+        expr: nerova_divergence_height > 0 and (nerova_height - nerova_divergence_height < 600 or (nerova_height - nerova_divergence_height) * nerova_block_interval_seconds < 600)
         labels: {severity: critical}
         annotations:
-          summary: Validators computed different results for one of the last 600 blocks.
+          summary: Validators computed different results for a block of about the last ten minutes.
       # Run `nerova evidence` and contact its operator.
       - alert: NerovaConflictingVotes
         expr: delta(nerova_evidence_records[1h]) > 0

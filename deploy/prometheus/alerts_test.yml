@@ -161,6 +161,9 @@ tests:
     input_series:
       - {series: 'nerova_divergence_height{job="nerova", instance="firing-1"}', values: '5000x30'}
       - {series: 'nerova_height{job="nerova", instance="firing-1"}', values: '5010x30'}
+      - {series: 'nerova_divergence_height{job="nerova", instance="firing-2"}', values: '5000x30'}
+      - {series: 'nerova_height{job="nerova", instance="firing-2"}', values: '9000x30'}
+      - {series: 'nerova_block_interval_seconds{job="nerova", instance="firing-2"}', values: '0.1x30'}
       - {series: 'nerova_divergence_height{job="nerova", instance="quiet-1"}', values: '5000x30'}
       - {series: 'nerova_height{job="nerova", instance="quiet-1"}', values: '9000x30'}
       - {series: 'nerova_divergence_height{job="nerova", instance="quiet-2"}', values: '0x30'}
@@ -170,7 +173,9 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {job: nerova, instance: firing-1, severity: critical}
-            exp_annotations: {summary: "Validators computed different results for one of the last 600 blocks."}
+            exp_annotations: {summary: "Validators computed different results for a block of about the last ten minutes."}
+          - exp_labels: {job: nerova, instance: firing-2, severity: critical}
+            exp_annotations: {summary: "Validators computed different results for a block of about the last ten minutes."}
 
   # Quiet: old evidence.
   - interval: 1m

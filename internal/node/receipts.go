@@ -13,8 +13,9 @@ const (
 	// maxCachedResults bounds the results of old blocks in memory, about 60 MB. An
 	// arbitrary block is evicted beyond it.
 	maxCachedResults = 500_000
-	// The latest exemptBlockCount blocks are always loaded, because failover needs them.
+	// The latest exemptBlockCount blocks, and those of the last exemptDurationMs, are always loaded, because failover needs them.
 	exemptBlockCount = 16
+	exemptDurationMs = 16_000
 	// The latest retainedBlockCount blocks need no loading.
 	retainedBlockCount = 3
 )
@@ -88,7 +89,7 @@ func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLim
 	if err != nil {
 		return nil, err
 	}
-	if height+exemptBlockCount <= r.log.Height() && allowLoad != nil && !allowLoad(countLoadedResults(&header)) {
+	if allowLoad != nil && !r.isExempt(header.Header) && !allowLoad(countLoadedResults(&header)) {
 		return nil, &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "this node is reading too many old blocks", RetryAfter: time.Second}
 	}
 	results, err := r.log.ReadResults(height)
@@ -100,6 +101,15 @@ func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLim
 	defer r.mutex.Unlock()
 	r.insertBlock(block)
 	return block, nil
+}
+
+func (r *receiptReader) isExempt(header protocol.Header) bool {
+	lastHeight := r.log.Height()
+	if header.Height+exemptBlockCount > lastHeight {
+		return true
+	}
+	last, err := r.log.ReadHeader(lastHeight)
+	return err == nil && header.TimeMs+exemptDurationMs > last.Header.TimeMs
 }
 
 // addLatestBlock keeps the tree that execution has built, for the clients that fail over from other nodes.

@@ -35,6 +35,8 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	n.loop.post(n.loop.sync, func() { n.replica.ReportStatus(func(status nodeinfo.Status) { reply <- status }) })
 	select {
 	case cache.status = <-reply:
+		now := n.loop.Now()
+		cache.status.Attendance, cache.status.ClockOrigin = n.timeline.ListAttendance(now), time.Now().Add(-now)
 		cache.status.Storage = n.network.retainer.GetStorage()
 		if cache.status.Mode == nodeinfo.ModeCatchingUp {
 			cache.status.Progress = n.maintenance.progress.Load()

@@ -94,8 +94,14 @@ type Status struct {
 	// ValidatorIndex is -1 for a follower.
 	ValidatorIndex int
 	Release        int
-	Supported      []protocol.Version
-	Mode           Mode
+	Build          string
+	// Attendance and ClockOrigin, like Storage, are added by the node. ClockOrigin is the wall time of the zero of the process's clock.
+	ClockOrigin time.Time
+	Attendance  map[protocol.PublicKey]Attendance
+	// Slip is nil unless this process has seen the next version postponed.
+	Slip      *Slip
+	Supported []protocol.Version
+	Mode      Mode
 	// Reason explains any mode other than ModeVoting.
 	Reason string
 	// IsCurrent is false while the node is behind or cut off from a quorum.
@@ -132,6 +138,10 @@ type Peer struct {
 	Release   int
 	Height    uint64
 	RoundTrip time.Duration
+	// Build is the commit that the peer last claimed, or empty.
+	Build string
+	// LastMessageAt is the time of the peer's last message on the process's clock, or 0.
+	LastMessageAt time.Duration
 	// EarliestHeight is the first block that the peer claims to hold.
 	EarliestHeight uint64
 	// CanSign means that the peer is a follower that reports Status.CanSign.

@@ -173,6 +173,7 @@ func TestMetricsAndProbesReportTrafficAndALostQuorum(t *testing.T) {
 	require.NoError(t, err)
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
+	metrics += waitForResponse(t, endpoint+"/metrics?per_validator=true", http.StatusOK, "nerova_validator_vote_ratio{")
 	metrics += fetchMetricsOfNodeWithCredentials(t) // A devnet has no credentials.
 	require.Subset(t, listMetricNames(metrics), listMetricNames(string(alerts)+string(manual)))
 	require.Subset(t, listMetricNames(string(manual)), listMetricNames(metrics))

@@ -34,15 +34,19 @@ func AcceptsConfirmation(parent *chain.Head, sets ...*peers.View) bool {
 	})
 }
 
+func newLivenessTest(parent *chain.Head, current *peers.View) (isLiveAndReady func(*peers.Peer) bool) {
+	return func(validator *peers.Peer) bool {
+		index, isCurrent := current.FindIndex(validator)
+		return IsReady(parent, validator) && (!isCurrent || current.IsVotingWithin(index, maxVoteAge))
+	}
+}
+
 // ChooseNextVersion confirms a due upgrade only while the threshold of both the
 // current and the next set is ready. It also requires current validators to be
 // voting, so that a voter's AcceptsConfirmation holds although its view differs slightly.
 // After a failed round it does not confirm, and the height commits under unchanged rules.
 func ChooseNextVersion(parent *chain.Head, current, next *peers.View, round uint32) protocol.Version {
-	isLiveAndReady := func(validator *peers.Peer) bool {
-		index, isCurrent := current.FindIndex(validator)
-		return IsReady(parent, validator) && (!isCurrent || current.IsVotingWithin(index, maxVoteAge))
-	}
+	isLiveAndReady := newLivenessTest(parent, current)
 	if round > 0 || !IsReady(parent, current.Self()) || !meetsThreshold(parent, current, isLiveAndReady) || !meetsThreshold(parent, next, isLiveAndReady) {
 		return parent.System.Version
 	}

@@ -29,8 +29,8 @@ type heightRecord struct {
 	validators *protocol.ValidatorSet
 	// hasNewValidators means that validators is not shared with the parent's record.
 	hasNewValidators bool
-	// round is the highest that the node has entered.
-	round                  uint32
+	// round is the highest that the node has entered, and decidedRound that of the commit certificate.
+	round, decidedRound    uint32
 	startedAt, committedAt time.Duration
 	startedAtMs            float64
 	// rounds is in increasing order.
@@ -104,7 +104,7 @@ func (h *heightRecord) recordVote(now time.Duration, vote protocol.Vote, isOwn b
 }
 
 func (h *heightRecord) recordCommit(now time.Duration, block *protocol.CertifiedHeader) {
-	h.committedAt = now
+	h.committedAt, h.decidedRound = now, block.Certificate.Round
 	decided := h.addRound(block.Certificate.Round)
 	for _, stage := range []stage{stageCommitCertificate, stageReceipts, stageCommitted} {
 		decided.reachStage(stage, now)

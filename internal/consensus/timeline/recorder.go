@@ -33,6 +33,7 @@ type Recorder struct {
 	heights []*heightRecord
 	// The first sealedCount heights are sealed, and take sealedSize bytes.
 	sealedCount, sealedSize int
+	attendance              attendance
 }
 
 // Head describes the parent of a height that begins.
@@ -159,6 +160,7 @@ func (r *Recorder) RecordCommit(now time.Duration, wallTime time.Time, block *pr
 		if len(committed) <= maxOpenCount && now < committed[0].committedAt+sealDelay {
 			break
 		}
+		r.attendance.addHeight(now, committed[0])
 		committed[0].seal(now)
 		r.sealedCount, r.sealedSize = r.sealedCount+1, r.sealedSize+committed[0].computeSize()
 	}

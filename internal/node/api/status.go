@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -34,11 +35,12 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	}
 	response.TotalPower = system.Validators.TotalPower()
 	response.Operator, response.Power = findOperatorAndPower(system.Validators, status.PublicKey)
+	response.Region, response.Build = findRegion(system, status.PublicKey), status.Build
 	for _, version := range status.Supported {
 		response.SupportedVersions = append(response.SupportedVersions, uint32(version))
 	}
 	for _, peer := range status.Peers {
-		response.Peers = append(response.Peers, encodePeer(peer, system.Validators))
+		response.Peers = append(response.Peers, encodePeer(peer, system))
 	}
 	for _, suspension := range system.Proposers.ListActive(system.Validators, status.Header.Height+1) {
 		operator, _ := findOperatorAndPower(system.Validators, suspension.Proposer)
@@ -62,10 +64,11 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	return response, nil
 }
 
-func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1.Peer {
+func encodePeer(peer nodeinfo.Peer, system *rules.System) *nerovav1.Peer {
 	message := &nerovav1.Peer{
 		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive, CanSign: peer.CanSign,
 		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip), CanRelay: peer.CanRelay,
+		Region: findRegion(system, peer.PublicKey), Build: peer.Build,
 	}
 	for _, relay := range peer.Relays {
 		message.Relays = append(message.Relays, relay.String())
@@ -73,8 +76,15 @@ func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1
 	for _, index := range peer.MissingLinks {
 		message.MissingLinks = append(message.MissingLinks, uint32(index))
 	}
-	message.Operator, message.Power = findOperatorAndPower(validators, peer.PublicKey)
+	message.Operator, message.Power = findOperatorAndPower(system.Validators, peer.PublicKey)
 	return message
+}
+
+func findRegion(system *rules.System, key protocol.PublicKey) string {
+	if index, isValidator := system.Validators.FindIndex(key); isValidator {
+		return system.Regions.Current.GetName(index)
+	}
+	return ""
 }
 
 func findOperatorAndPower(validators *protocol.ValidatorSet, key protocol.PublicKey) (operator string, power uint64) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/node/monitoring"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -27,6 +28,17 @@ func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRe
 		response.RulesDigest = leading.Digest.String()
 	}
 	response.ScheduledHeight, response.EstimatedTimeMs = system.EstimateConfirmation(header)
+	response.NotBeforeMs = system.NotBeforeMs
+	if slip := status.Slip; slip != nil {
+		response.Slip = &nerovav1.Slip{Height: slip.Height, Count: uint32(slip.Count), Cause: string(slip.Cause), Reason: slip.Reason}
+	}
+	for _, validator := range monitoring.NewSample(status, system).Validators {
+		response.Validators = append(response.Validators, &nerovav1.ValidatorState{
+			PublicKey: validator.PublicKey.String(), Operator: validator.Operator, Power: validator.Power, Region: validator.Region,
+			Release: uint32(validator.Release), Build: validator.Build, Signal: string(validator.Signal), State: validator.GetState(),
+			LastSeenMs: validator.LastSeenMs, HeightCount: validator.HeightCount, VoteShare: validator.VoteShare, LateShare: validator.LateShare,
+		})
+	}
 	return response, nil
 }
 

@@ -59,7 +59,9 @@ type upgradeSummary struct {
 	TotalPower      uint64           `json:"total_power"`
 	ScheduledHeight uint64           `json:"scheduled_height"`
 	// IsSupported is false if this node lacks the rules of Version or signals another digest for them.
-	IsSupported bool `json:"is_supported"`
+	IsSupported bool           `json:"is_supported"`
+	NotBeforeMs uint64         `json:"not_before_ms,omitzero"`
+	Slip        *nodeinfo.Slip `json:"slip,omitempty"`
 }
 
 func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (any, error) {
@@ -78,7 +80,7 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		},
 		Upgrade: upgradeSummary{
 			Version: readiness.Version, ReadyPower: readiness.Power, RequiredPower: readiness.RequiredPower,
-			TotalPower: readiness.TotalPower, ScheduledHeight: scheduledHeight,
+			TotalPower: readiness.TotalPower, ScheduledHeight: scheduledHeight, NotBeforeMs: system.NotBeforeMs, Slip: sample.Slip,
 			IsSupported: slices.Contains(sample.Supported, readiness.Version) &&
 				system.ClassifySignal(sample.PublicKey, readiness.VersionDigest) != rules.SignalMismatched,
 		},

@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -26,11 +27,22 @@ var modes = []nodeinfo.Mode{
 }
 
 // NewMetricsHandler serves the metrics of the process, of the sampled status and of others.
+// With the query per_validator=true, it adds series for each validator.
 func NewMetricsHandler(sampler *Sampler, others ...prometheus.Gatherer) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector{sampler})
 	gatherers := append(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, others...)
-	return promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+	validatorRegistry := prometheus.NewRegistry()
+	validatorRegistry.MustRegister(validatorCollector{sampler})
+	options := promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}
+	bounded, detailed := promhttp.HandlerFor(gatherers, options), promhttp.HandlerFor(prometheus.Gatherers{gatherers, validatorRegistry}, options)
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("per_validator") == "true" {
+			detailed.ServeHTTP(w, request)
+		} else {
+			bounded.ServeHTTP(w, request)
+		}
+	})
 }
 
 // statusCollector derives all its gauges from one sample, so they agree with one another.
@@ -47,6 +59,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if err == nil {
 		w.writeNode(sample)
 		w.writeValidators(sample)
+		w.writeAttendance(sample)
 		w.writeUpgrade(sample)
 		w.writeStorage(sample.Storage)
 	}
@@ -112,6 +125,9 @@ func (w gaugeWriter) writeUpgrade(s *Sample) {
 	scheduledHeight, _ := s.System.EstimateConfirmation(s.Header)
 	w.writeGauge("nerova_upgrade_scheduled_height", "Height that may confirm the next version, or 0.", float64(scheduledHeight), nil)
 	w.writeGauge("nerova_upgrade_supported", "1 if this release has the next version.", convertBool(slices.Contains(s.Supported, s.Readiness.Version)), nil)
+	slip := cmp.Or(s.Slip, &nodeinfo.Slip{})
+	w.writeGauge("nerova_upgrade_slips", "Postponements of the next version that this process saw, with the cause of the last.", float64(slip.Count),
+		prometheus.Labels{"cause": string(slip.Cause)})
 	var mismatchedPower uint64
 	for _, validator := range s.Validators {
 		if validator.Signal == rules.SignalMismatched {

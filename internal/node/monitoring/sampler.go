@@ -71,7 +71,7 @@ func (s *Sampler) joinQuery() *query {
 
 func (s *Sampler) runQuery(current *query) {
 	// In this order, the system state is at least as recent as the header.
-	current.sample = newSample(s.source.GetStatus(), s.source.GetSystem())
+	current.sample = NewSample(s.source.GetStatus(), s.source.GetSystem())
 	close(current.done)
 	time.AfterFunc(sampleLifetime, func() {
 		s.mutex.Lock()

@@ -16,7 +16,7 @@ import (
 // journal/restart-time.md has the measurements.
 const (
 	maxRangeTransactionCount = 30_000
-	maxRangeBlockCount       = 32
+	maxRangeBlockCount       = 320
 	// With direct I/O the leaf cache fills anyway, so a longer range touches no more memory.
 	maxDirectRangeTransactionCount = 60_000
 )

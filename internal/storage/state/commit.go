@@ -13,6 +13,8 @@ const (
 	savepointPageCount  = 256 << 20 / pageSize
 	savepointWriteCount = 250_000
 	savepointBlockCount = 32
+	// A savepoint of a large state rewrites many branches, so short blocks must not make it more frequent. Its writes bound the replay.
+	largeSavepointBlockCount = 10 * savepointBlockCount
 )
 
 // At these percentages of the counts above, a savepoint may start, the running
@@ -43,9 +45,13 @@ type backlog struct{ pageCount, writeCount, blockCount int }
 
 // computePercent returns the highest of the counts, as a percentage of its limit.
 func (b backlog) computePercent(liveSize int64) int {
+	maxBlockCount := savepointBlockCount
+	if liveSize > largeStateSize {
+		maxBlockCount = largeSavepointBlockCount
+	}
 	return max(100*b.pageCount/savepointPageCount,
 		100*b.writeCount/computeSavepointWriteCount(liveSize),
-		min(100, 100*b.blockCount/savepointBlockCount)) // Empty blocks never wait.
+		min(100, 100*b.blockCount/maxBlockCount)) // Empty blocks never wait.
 }
 
 // computeEarlyPercent is computePercent for an early savepoint, for which no commit waits.

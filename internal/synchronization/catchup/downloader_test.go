@@ -152,3 +152,50 @@ func TestRepeatedlyRejectedBlockIsRequestedAfterADelay(t *testing.T) {
 	require.Empty(t, requests)
 	require.EqualValues(t, 1, downloader.PlanRequests(time.Second, 1)[0].Height)
 }
+
+// replayRoundTrips returns the next height after roundTripCount round trips to one peer, whose blocks execute at once.
+func replayRoundTrips(t *testing.T, downloader *catchup.Downloader, roundTripCount int) uint64 {
+	downloader.SetPeerRange(correctPeer, 1, math.MaxUint64, 0)
+	height := uint64(1)
+	for range roundTripCount {
+		for _, request := range downloader.PlanRequests(0, height) {
+			require.True(t, downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: request.Height}}}))
+			downloader.MarkCommitted(0, height)
+			height++
+		}
+	}
+	return height
+}
+
+func TestRoundTripFetchesTheSameBlockTimeAtAnyInterval(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 250 * time.Millisecond, 100 * time.Millisecond} {
+		downloader := catchup.NewDownloader(isNeverBusy)
+		downloader.SetBlockInterval(interval)
+		requests := downloader.PlanRequests(0, replayRoundTrips(t, downloader, 20))
+		require.Equal(t, catchup.MaxRequestsPerPeer*time.Second, time.Duration(len(requests))*interval)
+	}
+}
+
+func TestScaledWindowDropsBlocksThatHaveBecomeLarge(t *testing.T) {
+	downloader := catchup.NewDownloader(isNeverBusy)
+	downloader.SetBlockInterval(100 * time.Millisecond)
+	firstHeight := replayRoundTrips(t, downloader, 20)
+	key := protocol.NewKeyFromSeed(protocol.Hash{})
+	transaction, err := protocol.NewBody(protocol.Hash{}, 1, 1, protocol.Transfer{}, key.PublicKey()).Sign(key)
+	require.NoError(t, err)
+	large := protocol.Transactions(slices.Repeat([]*protocol.Transaction{transaction}, 100_000))
+
+	const unscaledWindowBlocks, maxWindowSize = 64, 96 << 20
+	var scaledSize int
+	for _, request := range downloader.PlanRequests(0, firstHeight) {
+		isBuffered := downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: request.Height}, Transactions: large}})
+		if request.Height < firstHeight+unscaledWindowBlocks {
+			require.True(t, isBuffered)
+		} else if isBuffered {
+			scaledSize += large.ComputeSize()
+		}
+	}
+	require.LessOrEqual(t, scaledSize, maxWindowSize)
+	lastHeight := firstHeight + 10*catchup.MaxRequestsPerPeer - 1
+	require.Equal(t, catchup.Request{Peer: correctPeer, Height: lastHeight}, downloader.PlanRequests(0, lastHeight)[0])
+}

@@ -103,6 +103,10 @@ func (f *Fetcher) Advance(now time.Duration, position Position) effect.List {
 }
 
 func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects effect.List) {
+	// A peer that holds blocks of this version runs a release that accepts the additional requests.
+	if system := position.Head.System; system.Version >= rules.FirstBlockTimeVersion {
+		f.downloader.SetBlockInterval(time.Duration(system.Parameters.BlockIntervalMs) * time.Millisecond)
+	}
 	firstHeight := position.Head.Header.Height + 1
 	if position.HasDecidedBlock {
 		firstHeight++

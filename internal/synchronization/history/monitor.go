@@ -16,8 +16,9 @@ import (
 const (
 	// requiredOperatorCount archives survive the loss or the lie of any one operator.
 	requiredOperatorCount = 2
-	// growthBlockCount is the number of recent blocks over which the log's growth is averaged.
+	// The log's growth is averaged over growthBlockCount recent blocks, or over as many more as growthPeriod takes.
 	growthBlockCount = 86_400
+	growthPeriod     = 24 * time.Hour
 	// maxDaysLeft also stands for a log that does not grow.
 	maxDaysLeft = 36_500
 	// Missing archives are logged once peers had time to connect, and then at intervals.
@@ -143,6 +144,19 @@ func claimsRange(archive wire.Archive, firstHeight, lastHeight uint64) bool {
 	return archive.EarliestHeight <= firstHeight && archive.Height >= lastHeight
 }
 
+// countGrowthBlocks extrapolates from the rate of the last growthBlockCount blocks up to height.
+func countGrowthBlocks(log *blocklog.Log, height uint64) uint64 {
+	if height < log.EarliestHeight()+growthBlockCount {
+		return growthBlockCount
+	}
+	first, firstErr := log.ReadHeader(height - growthBlockCount)
+	last, lastErr := log.ReadHeader(height)
+	if firstErr != nil || lastErr != nil {
+		return growthBlockCount
+	}
+	return max(growthBlockCount, growthBlockCount*uint64(growthPeriod.Milliseconds())/max(last.Header.TimeMs-first.Header.TimeMs, 1))
+}
+
 // EstimateDaysLeft returns the time in which log grows into the reserve of volume. It needs no
 // samples, because blocks carry their time.
 func EstimateDaysLeft(log *blocklog.Log, volume vfs.Volume) float64 {
@@ -152,7 +166,7 @@ func EstimateDaysLeft(log *blocklog.Log, volume vfs.Volume) float64 {
 		return maxDaysLeft
 	}
 	height := extents[len(extents)-1].LastHeight
-	startHeight := min(max(height-min(height, growthBlockCount), log.EarliestHeight()), height)
+	startHeight := min(max(height-min(height, countGrowthBlocks(log, height)), log.EarliestHeight()), height)
 	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].LastHeight >= startHeight }):]
 	first, firstErr := log.ReadHeader(extents[0].FirstHeight)
 	// This runs at each measurement, so it tries few files.

@@ -99,6 +99,10 @@ type GetStatusResponse struct {
 	TotalPower uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
 	// A follower whose signing record would let it vote as a validator.
 	CanSign bool `protobuf:"varint,33,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
+	// Empty unless governance has recorded one.
+	Region string `protobuf:"bytes,34,opt,name=region,proto3" json:"region,omitempty"`
+	// The abbreviated commit of the binary. Empty before release 6.
+	Build string `protobuf:"bytes,35,opt,name=build,proto3" json:"build,omitempty"`
 	// The validators that rank last as proposers at the next height.
 	Suspensions []*Suspension `protobuf:"bytes,40,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// Absent before release 4.
@@ -314,6 +318,20 @@ func (x *GetStatusResponse) GetCanSign() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 func (x *GetStatusResponse) GetSuspensions() []*Suspension {
 	if x != nil {
 		return x.Suspensions
@@ -419,7 +437,7 @@ type Suspension struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Operator  string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	// The first height at which the validator has its usual rank again.
+	// The first height at which the validator has its usual rank again. From protocol version 6, it is an estimate.
 	EndHeight     uint64 `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -579,7 +597,10 @@ type Peer struct {
 	// Indexes in GetStatusResponse.peers of the reachable validators that this peer does not hear directly.
 	MissingLinks []uint32 `protobuf:"varint,11,rep,packed,name=missing_links,json=missingLinks,proto3" json:"missing_links,omitempty"`
 	// A follower that reports GetStatusResponse.can_sign.
-	CanSign       bool `protobuf:"varint,12,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
+	CanSign bool `protobuf:"varint,12,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
+	// As in GetStatusResponse.
+	Region        string `protobuf:"bytes,13,opt,name=region,proto3" json:"region,omitempty"`
+	Build         string `protobuf:"bytes,14,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +719,20 @@ func (x *Peer) GetCanSign() bool {
 	return false
 }
 
+func (x *Peer) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Peer) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 type GetUpgradeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -749,14 +784,21 @@ type GetUpgradeStatusResponse struct {
 	RequiredPower uint64 `protobuf:"varint,7,opt,name=required_power,json=requiredPower,proto3" json:"required_power,omitempty"`
 	MissingPower  uint64 `protobuf:"varint,8,opt,name=missing_power,json=missingPower,proto3" json:"missing_power,omitempty"`
 	// The first height that may confirm the version, which is active from the
-	// height after. 0 if it is not scheduled.
+	// height after. 0 if it is not scheduled. From protocol version 6, it is an
+	// estimate until the scheduled time has come.
 	ScheduledHeight uint64 `protobuf:"varint,9,opt,name=scheduled_height,json=scheduledHeight,proto3" json:"scheduled_height,omitempty"`
 	// The Unix time of scheduled_height at the nominal block interval, or 0.
 	EstimatedTimeMs uint64               `protobuf:"varint,10,opt,name=estimated_time_ms,json=estimatedTimeMs,proto3" json:"estimated_time_ms,omitempty"`
 	Operators       []*OperatorReadiness `protobuf:"bytes,11,rep,name=operators,proto3" json:"operators,omitempty"`
 	// As in GetStatusResponse.
-	IsCurrent     bool   `protobuf:"varint,12,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	GenesisHash   string `protobuf:"bytes,13,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	IsCurrent   bool   `protobuf:"varint,12,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	GenesisHash string `protobuf:"bytes,13,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	// The validators of the next height, as this node sees them. Empty before release 6.
+	Validators []*ValidatorState `protobuf:"bytes,14,rep,name=validators,proto3" json:"validators,omitempty"`
+	// The last postponement of next_version that this process saw, if any.
+	Slip *Slip `protobuf:"bytes,15,opt,name=slip,proto3" json:"slip,omitempty"`
+	// The Unix time before which governance keeps next_version inactive, or 0.
+	NotBeforeMs   uint64 `protobuf:"varint,16,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +924,237 @@ func (x *GetUpgradeStatusResponse) GetGenesisHash() string {
 	return ""
 }
 
+func (x *GetUpgradeStatusResponse) GetValidators() []*ValidatorState {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *GetUpgradeStatusResponse) GetSlip() *Slip {
+	if x != nil {
+		return x.Slip
+	}
+	return nil
+}
+
+func (x *GetUpgradeStatusResponse) GetNotBeforeMs() uint64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
+}
+
+type ValidatorState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Operator  string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Power     uint64                 `protobuf:"varint,3,opt,name=power,proto3" json:"power,omitempty"`
+	Region    string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	// What it last claimed to run. 0 and empty if that is unknown.
+	Release uint32 `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	Build   string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	// ready, missing or mismatched.
+	Signal string `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
+	// voting; late, if most of its recent votes were; connected, if it does not vote;
+	// offline; or unknown, at a node that sees no votes.
+	State string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
+	// The Unix time of its last message or vote, or 0 if this process has had none.
+	LastSeenMs uint64 `protobuf:"varint,9,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
+	// The heights of about the last five minutes at which this node saw votes, and
+	// the fractions of them at which this validator voted, and voted late.
+	HeightCount   uint32  `protobuf:"varint,10,opt,name=height_count,json=heightCount,proto3" json:"height_count,omitempty"`
+	VoteShare     float64 `protobuf:"fixed64,11,opt,name=vote_share,json=voteShare,proto3" json:"vote_share,omitempty"`
+	LateShare     float64 `protobuf:"fixed64,12,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidatorState) Reset() {
+	*x = ValidatorState{}
+	mi := &file_nerova_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidatorState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidatorState) ProtoMessage() {}
+
+func (x *ValidatorState) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidatorState.ProtoReflect.Descriptor instead.
+func (*ValidatorState) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ValidatorState) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetPower() uint64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *ValidatorState) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
+func (x *ValidatorState) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ValidatorState) GetLastSeenMs() uint64 {
+	if x != nil {
+		return x.LastSeenMs
+	}
+	return 0
+}
+
+func (x *ValidatorState) GetHeightCount() uint32 {
+	if x != nil {
+		return x.HeightCount
+	}
+	return 0
+}
+
+func (x *ValidatorState) GetVoteShare() float64 {
+	if x != nil {
+		return x.VoteShare
+	}
+	return 0
+}
+
+func (x *ValidatorState) GetLateShare() float64 {
+	if x != nil {
+		return x.LateShare
+	}
+	return 0
+}
+
+type Slip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The due height that did not confirm the version.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Includes the earlier postponements.
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// missing_power, failed_round, proposer_not_ready or proposer_declined.
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slip) Reset() {
+	*x = Slip{}
+	mi := &file_nerova_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slip) ProtoMessage() {}
+
+func (x *Slip) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slip.ProtoReflect.Descriptor instead.
+func (*Slip) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Slip) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Slip) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Slip) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Slip) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type OperatorReadiness struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Operator       string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -897,7 +1170,7 @@ type OperatorReadiness struct {
 
 func (x *OperatorReadiness) Reset() {
 	*x = OperatorReadiness{}
-	mi := &file_nerova_v1_status_proto_msgTypes[8]
+	mi := &file_nerova_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1182,7 @@ func (x *OperatorReadiness) String() string {
 func (*OperatorReadiness) ProtoMessage() {}
 
 func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[8]
+	mi := &file_nerova_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1195,7 @@ func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorReadiness.ProtoReflect.Descriptor instead.
 func (*OperatorReadiness) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OperatorReadiness) GetOperator() string {
@@ -972,7 +1245,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x17nerova/v1/storage.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf4\a\n" +
+	"\x10GetStatusRequest\"\xa2\b\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -1003,7 +1276,9 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x05power\x18\x1f \x01(\x04R\x05power\x12\x1f\n" +
 	"\vtotal_power\x18  \x01(\x04R\n" +
 	"totalPower\x12\x19\n" +
-	"\bcan_sign\x18! \x01(\bR\acanSign\x127\n" +
+	"\bcan_sign\x18! \x01(\bR\acanSign\x12\x16\n" +
+	"\x06region\x18\" \x01(\tR\x06region\x12\x14\n" +
+	"\x05build\x18# \x01(\tR\x05build\x127\n" +
 	"\vsuspensions\x18( \x03(\v2\x15.nerova.v1.SuspensionR\vsuspensions\x12,\n" +
 	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\x12#\n" +
 	"\x04pair\x18F \x01(\v2\x0f.nerova.v1.PairR\x04pair\"\xbb\x01\n" +
@@ -1025,7 +1300,7 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
 	"\x11blocks_per_second\x18\x03 \x01(\x01R\x0fblocksPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xde\x02\n" +
+	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\x8c\x03\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
@@ -1040,8 +1315,10 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x06relays\x18\n" +
 	" \x03(\tR\x06relays\x12#\n" +
 	"\rmissing_links\x18\v \x03(\rR\fmissingLinks\x12\x19\n" +
-	"\bcan_sign\x18\f \x01(\bR\acanSign\"\x19\n" +
-	"\x17GetUpgradeStatusRequest\"\x82\x04\n" +
+	"\bcan_sign\x18\f \x01(\bR\acanSign\x12\x16\n" +
+	"\x06region\x18\r \x01(\tR\x06region\x12\x14\n" +
+	"\x05build\x18\x0e \x01(\tR\x05build\"\x19\n" +
+	"\x17GetUpgradeStatusRequest\"\x86\x05\n" +
 	"\x18GetUpgradeStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0eactive_version\x18\x02 \x01(\rR\ractiveVersion\x12!\n" +
@@ -1059,7 +1336,35 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\toperators\x18\v \x03(\v2\x1c.nerova.v1.OperatorReadinessR\toperators\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\f \x01(\bR\tisCurrent\x12!\n" +
-	"\fgenesis_hash\x18\r \x01(\tR\vgenesisHash\"\xdb\x01\n" +
+	"\fgenesis_hash\x18\r \x01(\tR\vgenesisHash\x129\n" +
+	"\n" +
+	"validators\x18\x0e \x03(\v2\x19.nerova.v1.ValidatorStateR\n" +
+	"validators\x12#\n" +
+	"\x04slip\x18\x0f \x01(\v2\x0f.nerova.v1.SlipR\x04slip\x12\"\n" +
+	"\rnot_before_ms\x18\x10 \x01(\x04R\vnotBeforeMs\"\xda\x02\n" +
+	"\x0eValidatorState\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x14\n" +
+	"\x05power\x18\x03 \x01(\x04R\x05power\x12\x16\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
+	"\arelease\x18\x05 \x01(\rR\arelease\x12\x14\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x12\x16\n" +
+	"\x06signal\x18\a \x01(\tR\x06signal\x12\x14\n" +
+	"\x05state\x18\b \x01(\tR\x05state\x12 \n" +
+	"\flast_seen_ms\x18\t \x01(\x04R\n" +
+	"lastSeenMs\x12!\n" +
+	"\fheight_count\x18\n" +
+	" \x01(\rR\vheightCount\x12\x1d\n" +
+	"\n" +
+	"vote_share\x18\v \x01(\x01R\tvoteShare\x12\x1d\n" +
+	"\n" +
+	"late_share\x18\f \x01(\x01R\tlateShare\"b\n" +
+	"\x04Slip\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xdb\x01\n" +
 	"\x11OperatorReadiness\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12'\n" +
 	"\x0fvalidator_count\x18\x02 \x01(\rR\x0evalidatorCount\x12\x1f\n" +
@@ -1082,7 +1387,7 @@ func file_nerova_v1_status_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_status_proto_rawDescData
 }
 
-var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: nerova.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: nerova.v1.GetStatusResponse
@@ -1092,21 +1397,25 @@ var file_nerova_v1_status_proto_goTypes = []any{
 	(*Peer)(nil),                     // 5: nerova.v1.Peer
 	(*GetUpgradeStatusRequest)(nil),  // 6: nerova.v1.GetUpgradeStatusRequest
 	(*GetUpgradeStatusResponse)(nil), // 7: nerova.v1.GetUpgradeStatusResponse
-	(*OperatorReadiness)(nil),        // 8: nerova.v1.OperatorReadiness
-	(*Storage)(nil),                  // 9: nerova.v1.Storage
+	(*ValidatorState)(nil),           // 8: nerova.v1.ValidatorState
+	(*Slip)(nil),                     // 9: nerova.v1.Slip
+	(*OperatorReadiness)(nil),        // 10: nerova.v1.OperatorReadiness
+	(*Storage)(nil),                  // 11: nerova.v1.Storage
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
-	5, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
-	4, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
-	3, // 2: nerova.v1.GetStatusResponse.suspensions:type_name -> nerova.v1.Suspension
-	9, // 3: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
-	2, // 4: nerova.v1.GetStatusResponse.pair:type_name -> nerova.v1.Pair
-	8, // 5: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
+	4,  // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
+	3,  // 2: nerova.v1.GetStatusResponse.suspensions:type_name -> nerova.v1.Suspension
+	11, // 3: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
+	2,  // 4: nerova.v1.GetStatusResponse.pair:type_name -> nerova.v1.Pair
+	10, // 5: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
+	8,  // 6: nerova.v1.GetUpgradeStatusResponse.validators:type_name -> nerova.v1.ValidatorState
+	9,  // 7: nerova.v1.GetUpgradeStatusResponse.slip:type_name -> nerova.v1.Slip
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -1121,7 +1430,7 @@ func file_nerova_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_status_proto_rawDesc), len(file_nerova_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

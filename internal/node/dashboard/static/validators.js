@@ -7,6 +7,7 @@ import { formatCount, formatDateTime, formatDuration, formatNumber, formatPercen
 const RELEASE_COLOR_COUNT = 3;
 const MIN_DENSE_VALIDATOR_COUNT = 30;
 const MAX_LISTED_LINKS = 20;
+const MAX_LISTED_BUILDS = 4;
 const LIVENESS_LABELS = { voting: "voting", connected: "connected, not voting", offline: "offline", unknown: "votes not observed" };
 const SIGNAL_LABELS = { ready: "ready", missing: "not ready", mismatched: "other rules digest" };
 
@@ -50,7 +51,7 @@ function createScheduleBadge({ upgrade, height, parameters, node, protocol_versi
 }
 
 export function renderUpgrade(overview, blocks) {
-  const { version, ready_power: readyPower, required_power: requiredPower, total_power: totalPower } = overview.upgrade;
+  const { version, ready_power: readyPower, required_power: requiredPower, total_power: totalPower, not_before_ms: notBeforeMs, slip } = overview.upgrade;
   if (overview.node.mode === "catching_up") {
     setChildren("upgrade", createHeading("Readiness for the next protocol version"), createNote("Unknown until the node has caught up."));
     return;
@@ -65,7 +66,9 @@ export function renderUpgrade(overview, blocks) {
       createElement("p", { class: "warning" }, `This node is not current. This is its state at height ${formatNumber(overview.height)}.`),
     createMeter([{ power: readyPower, color: "good" }], totalPower, requiredPower),
     createNote(`${formatPercent(readyPower, totalPower)} of power is ready. The threshold is ${formatPercent(requiredPower, totalPower)}. `,
-      mismatchedPower > 0 && createElement("span", { class: "critical" }, `${formatPercent(mismatchedPower, totalPower)} signals another rules digest.`)));
+      mismatchedPower > 0 && createElement("span", { class: "critical" }, `${formatPercent(mismatchedPower, totalPower)} signals another rules digest.`)),
+    notBeforeMs && createNote(`Governance keeps it inactive until ${formatDateTime(notBeforeMs)}.`),
+    slip && createElement("p", { class: "warning" }, `The activation has slipped ${formatCount(slip.count, "time")}, last at height ${formatNumber(slip.height)}: ${slip.reason}.`));
 }
 
 function renderReleases(validators) {
@@ -77,12 +80,20 @@ function renderReleases(validators) {
       color: getReleaseColor(release),
       label: `${formatRelease(release)}: ${formatPercent(sumPower(members), totalPower)}, ${formatCount(members.length, "validator")}`,
     }));
-  setChildren("releases", createHeading("Power by release"), createMeter(segments, totalPower), createLegend(segments));
+  setChildren("releases", createHeading("Power by release"), createMeter(segments, totalPower), createLegend(segments), createBuildNote(validators));
+}
+
+function createBuildNote(validators) {
+  const builds = [...Map.groupBy(validators.filter((validator) => validator.build), (validator) => validator.build)]
+    .map(([build, members]) => ({ build, power: sumPower(members) }))
+    .sort((first, second) => second.power - first.power);
+  const entries = builds.slice(0, MAX_LISTED_BUILDS).map(({ build, power }) => `${build} ${formatPercent(power, sumPower(validators))}`);
+  return builds.length > 0 && createNote(`Builds: ${entries.join(", ")}${builds.length > MAX_LISTED_BUILDS ? ", and others" : ""}`);
 }
 
 function renderLegend({ validators, upgrade }) {
   const createEntry = (value, label) => {
-    const count = validators.filter((validator) => validator.liveness === value || validator.signal === value).length;
+    const count = validators.filter((validator) => validator.liveness === value || validator.signal === value || (value === "late" && validator.is_late)).length;
     return count > 0 && createElement("span", {}, createElement("i", { class: `validator release-unknown ${value}` }), `${count} ${label}`);
   };
   const missingLinkCount = validators.flatMap((validator) => validator.missing_links ?? []).length / 2;
@@ -90,16 +101,21 @@ function renderLegend({ validators, upgrade }) {
     missingLinkCount > 0 && createElement("strong", {}, formatCount(missingLinkCount, "missing link")),
     createElement("span", {}, "Numbers are releases; select one for details"),
     Object.entries(LIVENESS_LABELS).map(([liveness, label]) => createEntry(liveness, label)),
-    createEntry("ready", `ready for version ${upgrade.version}`), createEntry("mismatched", "with another rules digest"));
+    createEntry("late", "late"), createEntry("ready", `ready for version ${upgrade.version}`), createEntry("mismatched", "with another rules digest"));
 }
+
+const formatLiveness = ({ liveness, is_late: isLate }) => (isLate ? "online, but most votes are late" : LIVENESS_LABELS[liveness]);
+
+const formatVotes = ({ height_count: count, vote_share: voted, late_share: late }) =>
+  (count > 0 ? `${formatPercent(voted, 1)} of the last ${formatCount(count, "height")}, ${formatPercent(late, 1)} late` : undefined);
 
 const formatValidator = ({ index, operator }) => `validator ${index} of ${operator}`;
 
 function createValidator(validator) {
   const { release, liveness, signal, public_key: publicKey } = validator;
-  const label = `${formatValidator(validator)}: ${LIVENESS_LABELS[liveness]}`;
+  const label = `${formatValidator(validator)}: ${formatLiveness(validator)}`;
   return createElement("button", {
-    class: `validator ${getReleaseColor(release)} ${liveness} ${signal}`, value: publicKey,
+    class: `validator ${getReleaseColor(release)} ${liveness} ${signal}${validator.is_late ? " late" : ""}`, value: publicKey,
     title: label, "aria-label": label, "aria-controls": "validator-details", "aria-pressed": publicKey === selectedKey,
   }, release || "?");
 }
@@ -108,8 +124,12 @@ function renderDetails({ validators, upgrade, suspended_indexes: suspendedIndexe
   const validator = validators.find((candidate) => candidate.public_key === selectedKey);
   setChildren("validator-details", validator && createFields({
     Validator: `${validator.index} of ${validator.operator}`,
-    Status: [LIVENESS_LABELS[validator.liveness], suspendedIndexes?.includes(validator.index) && ", suspended as a proposer"],
+    Status: [formatLiveness(validator), suspendedIndexes?.includes(validator.index) && ", suspended as a proposer"],
     Release: validator.release || "unknown",
+    Build: validator.build,
+    Region: validator.region,
+    Votes: formatVotes(validator),
+    "Last seen": validator.last_seen_ms && formatDateTime(validator.last_seen_ms),
     Power: formatNumber(validator.power),
     [`Version ${upgrade.version}`]: SIGNAL_LABELS[validator.signal],
     "No link to": validator.missing_links?.map((index) => formatValidator(validators[index])).join(", "),
