@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -29,9 +30,9 @@ type core interface {
 
 func (n *Node) openCore(settings replica.Config) (core, error) {
 	host, hasPartner := environment{n.loop, n.network, n.storage.signer}, n.network.settings.PartnerAddress != ""
+	n.registerPairMetrics()
 	if n.storage.remoteSigner != nil {
 		n.network.role = transport.RoleStandby
-		n.registerPairMetrics()
 		return standby.NewSupervisor(standby.Config{Replica: settings, HasPartner: hasPartner}, pairHost{host}, observer{n})
 	}
 	if hasPartner {
@@ -81,15 +82,16 @@ func (n *Node) Promote(ctx context.Context) error {
 }
 
 func (n *Node) registerPairMetrics() {
+	embedded := &nodeinfo.Pair{IsActive: true, Partner: nodeinfo.Partner{State: nodeinfo.PartnerNone}}
 	register := func(name, help string, labels prometheus.Labels, isSet func(*nodeinfo.Pair) bool) {
 		n.metrics.registerGauge(name, help, labels, func() int64 {
-			if pair := n.GetStatus().Pair; pair != nil && isSet(pair) {
+			if isSet(cmp.Or(n.GetStatus().Pair, embedded)) {
 				return 1
 			}
 			return 0
 		})
 	}
-	register("nerova_active_node", "1 if this node holds its remote signer's epoch, and 0 if it is a standby.", nil, func(pair *nodeinfo.Pair) bool { return pair.IsActive })
+	register("nerova_active_node", "0 if this node is a standby, and otherwise 1.", nil, func(pair *nodeinfo.Pair) bool { return pair.IsActive })
 	for _, state := range []nodeinfo.PartnerState{
 		nodeinfo.PartnerNone, nodeinfo.PartnerActive, nodeinfo.PartnerReady, nodeinfo.PartnerLagging, nodeinfo.PartnerMissing, nodeinfo.PartnerUnknown,
 	} {

@@ -34,6 +34,8 @@ type note struct {
 	IsLeaving bool `json:"is_leaving"`
 	// RequestsHandover means that the node is being promoted.
 	RequestsHandover bool `json:"requests_handover"`
+	// ExpectsHandover answers it: the node will stay available when the peers leave it.
+	ExpectsHandover bool `json:"expects_handover"`
 	// IsProposing means that the node expects to propose one of the next two blocks.
 	IsProposing bool `json:"is_proposing"`
 	IsCutOff    bool `json:"is_cut_off"`
@@ -56,7 +58,7 @@ func (s *Supervisor) buildNote() note {
 	own := note{
 		Release: s.config.Replica.Release, Height: s.getHeadHeight(), Versions: versions[max(0, len(versions)-maxNoteVersionCount):],
 		IsActive: s.role.isActive(), IsHalted: s.current.isHalted(), IsLeaving: s.drainAt != 0, ConfirmedNonce: s.confirmedNonce,
-		RequestsHandover: len(s.promotions) > 0,
+		RequestsHandover: len(s.promotions) > 0, ExpectsHandover: s.partner.note.RequestsHandover,
 	}
 	if own.IsActive && s.isSettled() {
 		activity := s.current.replica.DescribeActivity()

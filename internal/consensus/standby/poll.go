@@ -51,6 +51,7 @@ func (s *Supervisor) addConfirmation(action func()) {
 
 func (s *Supervisor) requestStaleFlag() {
 	s.marksStale, s.confirmedNonce = true, 0
+	s.voidAvailability()
 	s.requestPoll()
 }
 
@@ -135,7 +136,8 @@ func (s *Supervisor) handlePollReply(request signer.Request, state signer.State,
 	case granted == nil:
 	case state.Nonce != granted.Nonce:
 		// The record may be another one, and a fence needs a handshake that begins after this reply.
-		s.isIncumbent, s.carried.CurrentUntil, s.published.CurrentUntil = true, 0, 0
+		s.isIncumbent = true
+		s.voidAvailability()
 		s.becomeStandby("the signer has restarted, or its record has become stale")
 	case state.Holder != s.process || state.Epoch != granted.Epoch:
 		s.becomeStandby("node " + state.Holder.Node + " has taken over")
@@ -150,7 +152,8 @@ func (s *Supervisor) handlePollReply(request signer.Request, state signer.State,
 func (s *Supervisor) handleRefusal(err error) {
 	switch {
 	case errors.Is(err, signer.ErrOutdatedNonce):
-		s.isIncumbent, s.carried.CurrentUntil, s.published.CurrentUntil = true, 0, 0
+		s.isIncumbent = true
+		s.voidAvailability()
 	case !errors.Is(err, signer.ErrRevoked):
 		s.earliestGrantAt = s.host.Now() + refusalDelay
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
@@ -37,16 +38,18 @@ func (s *Supervisor) publishAvailability() {
 		s.published = availability
 		s.observer.HandleAvailability(availability)
 	}
+	if availability.CurrentUntil > s.longest.CurrentUntil && s.isSettled() {
+		s.longest = availability
+	}
 	// The peers end their sessions with this node before it learns that the handover is done.
 	if s.partner.note.RequestsHandover || s.drainAt != 0 {
-		s.carryAvailability()
+		s.carried = s.longest
 	}
 }
 
-func (s *Supervisor) carryAvailability() {
-	if s.published.CurrentUntil > s.carried.CurrentUntil {
-		s.carried = s.published
-	}
+// voidAvailability follows a change of the signer's nonce. A proof of freshness may have counted a record that was stale.
+func (s *Supervisor) voidAvailability() {
+	s.carried, s.longest = replica.Availability{}, replica.Availability{}
 }
 
 func (s *Supervisor) describeStandby() string {

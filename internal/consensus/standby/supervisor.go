@@ -61,8 +61,8 @@ type Supervisor struct {
 	poller
 	takeover
 	lockedBody lockedBody
-	// carried is the availability of an earlier replica. It is a deadline, so it stays true.
-	carried, published replica.Availability
+	// longest is the published availability with the latest deadline, which stays true. carried is its value at the last change of role.
+	longest, carried, published replica.Availability
 	// drainAt is when the replica drains although no standby has taken over, or zero.
 	drainAt, committedAt time.Duration
 }
@@ -136,7 +136,7 @@ func (s *Supervisor) replaceInstance() {
 		return
 	}
 	previous.isRetired = true
-	s.carryAvailability()
+	s.carried = s.longest
 	if err := s.startInstance(); err != nil {
 		s.current = previous
 		s.observer.HandleFailure(err)

@@ -109,7 +109,7 @@ func (s *Supervisor) measureHolder(previous signer.State) {
 func (s *Supervisor) findGrantReason(previous signer.State) string {
 	state := s.signerState
 	hasExited := state.GetHolderRequestCount() == 0 || (s.config.HasPartner && !s.isPartnerConnected())
-	isPromotionDue := len(s.promotions) > 0 && (s.isGoodHeight() || s.host.Now() >= s.promotions[0].requestedAt+goodHeightTimeout)
+	isPromotionDue := len(s.promotions) > 0 && ((s.isGoodHeight() && s.partner.note.ExpectsHandover) || s.host.Now() >= s.promotions[0].requestedAt+goodHeightTimeout)
 	switch {
 	case s.isIncumbent || state.Holder == s.process:
 		return "no other node has taken over"
