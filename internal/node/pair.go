@@ -1,12 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/consensus/standby"
@@ -30,7 +27,6 @@ type core interface {
 
 func (n *Node) openCore(settings replica.Config) (core, error) {
 	host, hasPartner := environment{n.loop, n.network, n.storage.signer}, n.network.settings.PartnerAddress != ""
-	n.registerPairMetrics()
 	if n.storage.remoteSigner != nil {
 		n.network.role = transport.RoleStandby
 		return standby.NewSupervisor(standby.Config{Replica: settings, HasPartner: hasPartner}, pairHost{host}, observer{n})
@@ -81,25 +77,6 @@ func (n *Node) Promote(ctx context.Context) error {
 	}
 }
 
-func (n *Node) registerPairMetrics() {
-	embedded := &nodeinfo.Pair{IsActive: true, Partner: nodeinfo.Partner{State: nodeinfo.PartnerNone}}
-	register := func(name, help string, labels prometheus.Labels, isSet func(*nodeinfo.Pair) bool) {
-		n.metrics.registerGauge(name, help, labels, func() int64 {
-			if isSet(cmp.Or(n.GetStatus().Pair, embedded)) {
-				return 1
-			}
-			return 0
-		})
-	}
-	register("nerova_active_node", "0 if this node is a standby, and otherwise 1.", nil, func(pair *nodeinfo.Pair) bool { return pair.IsActive })
-	for _, state := range []nodeinfo.PartnerState{
-		nodeinfo.PartnerNone, nodeinfo.PartnerActive, nodeinfo.PartnerReady, nodeinfo.PartnerLagging, nodeinfo.PartnerMissing, nodeinfo.PartnerUnknown,
-	} {
-		register("nerova_partner", "1 for the state of the other node of this node's signer.", prometheus.Labels{"state": string(state)},
-			func(pair *nodeinfo.Pair) bool { return pair.Partner.State == state })
-	}
-}
-
 // watchPartner lets a node without a replica load from its partner while that is active, and otherwise from the validators.
 func (n *network) watchPartner(service signer.Service) {
 	var previous signer.Sharing
@@ -120,4 +97,12 @@ func (n *network) watchPartner(service signer.Service) {
 	}
 	checkHolder()
 	periodic.RunTask(n.loop.lifetime, partnerCheckInterval, checkHolder)
+}
+
+// describePair counts a node without a replica as a standby, because its partner takes over.
+func (s *Synchronizer) describePair() *nodeinfo.Pair {
+	if s.options.Config.Peer.PartnerAddress == "" {
+		return nil
+	}
+	return &nodeinfo.Pair{Partner: nodeinfo.Partner{State: nodeinfo.PartnerUnknown}}
 }

@@ -16,7 +16,7 @@ func (s *Synchronizer) GetStatus() nodeinfo.Status {
 	status := nodeinfo.Status{
 		PublicKey: s.key.PublicKey(), ValidatorIndex: -1, Release: s.options.Release,
 		Mode: nodeinfo.ModeCatchingUp, Reason: *s.reason.Load(),
-		Header: history.GetLatest().Header, NetworkHeight: networkHeight, Storage: s.network.retainer.GetStorage(),
+		Header: history.GetLatest().Header, NetworkHeight: networkHeight, Storage: s.network.retainer.GetStorage(), Pair: s.describePair(),
 	}
 	if client := s.client.Load(); client != nil {
 		status.Progress = new(client.GetProgress())

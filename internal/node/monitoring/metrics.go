@@ -58,6 +58,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	w.writeGauge("nerova_healthy", "1 if the event loop answers.", convertBool(err == nil), nil)
 	if err == nil {
 		w.writeNode(sample)
+		w.writePair(sample.Pair)
 		w.writeValidators(sample)
 		w.writeAttendance(sample)
 		w.writeUpgrade(sample)
