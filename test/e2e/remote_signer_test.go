@@ -203,6 +203,16 @@ func TestNodeOutlastsTheFailuresOfItsSigner(t *testing.T) {
 	o.startSigner()
 	require.Equal(t, fenceHeight, o.waitForVotes(o.home).FenceHeight)
 
+	// Their machine restarts, and the node comes up first.
+	o.process.Kill()
+	o.node.process.Kill()
+	o.node.start(latestRelease)
+	o.node.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+		return strings.Contains(status.GetReason(), signer.ErrUnavailable.Error())
+	})
+	o.startSigner()
+	require.Equal(t, fenceHeight, o.waitForVotes(o.home).FenceHeight)
+
 	o.process.Kill()
 	signedHeight := o.readRecord(o.home).GetLastBallot().Height
 	o.runScript(0, `rm -r "$SIGNER/data"; cp -a backup "$SIGNER/data"`)
