@@ -99,14 +99,16 @@ func (b *benchmark) reserve(ctx context.Context, prefix string, index int, deadl
 	}, payer)
 }
 
-// runCalls makes -count calls, of which maxPendingCount are concurrent.
+// runCalls makes -count calls, of which maxPendingCount are concurrent. It repeats those that a node sheds.
 func runCalls(ctx context.Context, call func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
 	for range min(*count, maxPendingCount) {
 		group.Go(func() (err error) {
 			for index := int(startedCount.Add(1)); index <= *count && err == nil; index = int(startedCount.Add(1)) {
-				err = call(ctx, index)
+				for err = call(ctx, index); client.GetRefusalCode(err) == protocol.RefusalOverloaded; err = call(ctx, index) {
+					time.Sleep(time.Second)
+				}
 			}
 			return err
 		})
