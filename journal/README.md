@@ -17,6 +17,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [typescript-payment-records](typescript-payment-records.md): bursts of payments and distant nodes in the TypeScript client, and what the model of version 6 found.
 - [api-shares](api-shares.md): reads that keep a share under load, and limits that refused ordinary clients.
 - [payment-id-audit](payment-id-audit.md): the promises about payment IDs, the client record under faults, and what it cannot show.
+- [holds](holds.md): holds whose every step is a transaction, an expiry without coordination, and their cost.
 - [payment-records](payment-records.md): paying an ID in one transaction, where dated records live and how they leave the state.
 - [overlap-model](overlap-model.md): the rules of overlapping heights and of a shared signer, checked before any code.
 - [concurrent-ci](concurrent-ci.md): running the checks on separate cores instead of one after another.
