@@ -28,7 +28,7 @@ func newPairScenario(t *seededTest, pairCount int, editPlan func(*plan)) *simula
 	})
 	s.options.HasRemoteKeys = true
 	for _, primary := range s.hosts[:pairCount] {
-		primary.build.newestVersion = s.plan.genesisVersion
+		primary.build.release, primary.build.newestVersion = release.Number, s.plan.genesisVersion
 		s.addStandby(primary)
 	}
 	runPairs(t, s, pairWarmUp)
@@ -155,7 +155,7 @@ func TestRolesStayWhileNoSwitchWouldHelp(t *testing.T) {
 	}
 }
 
-// The replaced node reaches neither the signer nor its partner, and peers of release 5 keep their sessions with it.
+// The replaced node reaches neither the signer nor its partner, so it still counts as active when a delayed Hello arrives.
 func TestReplacedNodeAnswersNoHandshake(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
 		s := newPairScenario(t, 1, nil)
@@ -261,7 +261,13 @@ func TestPairsSurviveRandomFaults(t *testing.T) {
 			const faultDuration = 40 * time.Second
 			r := newRandom(hashValues(t.seed, uint64(name[0]), uint64(name[1])))
 			pairCount := 1 + r.IntN(4)
-			s := newPairScenario(t, pairCount, func(p *plan) { p.blockInterval = drawElement(r, 250*time.Millisecond, time.Second) })
+			s := newPairScenario(t, pairCount, func(p *plan) {
+				p.blockInterval = drawElement(r, 250*time.Millisecond, time.Second)
+				// The validators without a standby then run a release that parks no session.
+				if r.drawBool(33) {
+					p.genesisVersion, p.minRelease = release.Number-1, 0
+				}
+			})
 			schedulePayments(s, faultDuration/4)
 			for endAt := s.now + faultDuration; s.now < endAt; runPairs(t, s, r.drawDuration(0, 2*time.Second)) {
 				injectPairFault(s, r, s.hosts[r.IntN(pairCount)].pair)

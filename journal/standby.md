@@ -1,0 +1,49 @@
+# A standby that takes over between two heights
+
+## Problem
+
+Each upgrade took a validator out of the quorum for up to 14 s, and a crash until someone restarted it. With a remote signer, two nodes can share the key. The second must vote at the next height, although peers accept one session for each key, and a node learns that it was replaced only by asking.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a replica changes its role | It does not. `standby.Supervisor` replaces it, and keeps the chain, the mempool and the process. A promotion is the restart that the models and the simulator already cover. | A second way to begin voting in every component, which later ones would forget. |
+| What a standby runs | A follower under a key of its own, whose only upstream peer is the active node. Leases, forwarding and snapshots work unchanged, beside any release. | Peers that send everything to both nodes double their uplink, and releases 4 and 5 cannot. A mirror of the active node's input is still open. |
+| Sessions | Parked at the peer, and activated by one frame. | Dialing at the switch takes three round trips and a signature of the signer for each peer. That remains for earlier releases. |
+| The order of the two nodes at a peer | None. Only a session that was opened as a standby can displace another, and only once. | Epochs begin again with the signer. A durable counter or a clock can be restored or wrong, and peers would then refuse the right node for good. |
+| The restart handshake | Skipped if either node has completed one under the signer's current nonce. | It costs a round trip to a quorum, most of a short height. |
+| Who decides | The standby, from the signer's request counts and the active node's note. The grant fails if that node has sent anything since. | A lease needs clocks, and safety needs neither. |
+| The moment of a promotion | The active node ends its offer to propose, and the standby asks right after its own commit. | Waiting for two heights without a turn took over 8 s on 1 of 96 simulated promotions, and need never end. |
+| A new nonce of the signer | The node becomes a standby and asks again, so it redials its peers. | Keeping the sessions under a new replica would hide a restart from the peers' lanes and tunnels. |
+
+**Claims about the present.** A replaced node's head bounds none of the key's votes. So a handshake reply or a heartbeat leaves only after a poll of the signer that began later, and the node counts itself in a freshness proof only up to its last poll. A standby sends neither. A vote of the successor looks like a forgotten vote or a duplicate key, so those verdicts wait for a poll too. `model/standby.pml` has 1.9 million states and four mutants.
+
+**Late precommits.** A validator signed no precommit once it had the commit certificate, so a distant one missed votes without any fault. It now precommits in the deciding round, even just after its commit. That also lets a successor that must pull the first segments of its block still vote.
+
+## Measurements
+
+Five validators, each a pair, ran in five regions on one machine, with the reference round trips on real TCP, at 10,000 tx/s for 38 s. They shared 11 cores of a busy AMD EPYC. One scenario promotes each validator in turn and restarts both its nodes. The other kills three active nodes, pauses one for 5 s and stops one with SIGTERM. Each row is one run of each. The figures are `missed_votes`, and no run failed a round or a payment.
+
+| Blocks, data plane | Promotions | p99 | Kills | Pause | SIGTERM | p99 |
+|---|---|---|---|---|---|---|
+| 1 s, segments | 0, 0, 0, 0, 0 | 1.61 s | 0, 0, 0 | 1 | 0 | 1.84 s |
+| 1 s, lanes | 0, 0, 0, 0, 0 | 1.63 s | 1, 0, 0 | 1 | 0 | 1.92 s |
+| 250 ms, promotions on segments and kills on lanes | 1, 1, 0, 0, 3 | 1.66 s | 2, 9, 1 | 8 | 0 | 1.07 s |
+
+Short blocks miss the aim. The roles change within 3 ms of a grant, and within 0.25 s of a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. We suspect TCP's slow start, and did not measure that apart. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
+
+## Wrong guesses
+
+- We expected that a standby must execute proposals to vote at the next height. With 1 s blocks, it downloads and executes a block long before the next cutoff.
+- The first availability that outlasted a switch was taken at the switch. But the peers close the old node's sessions before it hears of the grant, so it had already refused clients.
+- A report of a duplicate key that waited for its poll could arrive after the session had opened, and then never ended. One of 96 random schedules found it.
+- A second replica executes the same block again. The chain kept an early execution of the child on the first result, and stopped the node at the next commit. Two of 96 schedules found it.
+
+## Open
+
+- For short blocks, the active node could mirror its shards and batches to the standby during a handover, and the standby replay them into its new replica. After a crash, only warmer connections would help.
+- The standby has no source but its partner, so it lags while their link is down, and the active node's downloads cost it uplink if that is paced.
+- A takeover for a lost network needs a quorum of parked sessions, so validators of release 6.
+- The general random schedules have no pairs, because their checks of liveness count hosts. `TestPairsSurviveRandomFaults` has its own, without Byzantine validators, and restores the signer only in ways that it detects.
+- A ballot whose reply is still in flight when the signer returns to an image of its whole disk is known to nobody. That is the limit of an undetected restore.
