@@ -49,6 +49,8 @@ type DataPlane interface {
 	FindPayload(contents wire.Contents, requiresVerification bool) (Payload, bool)
 	// HandleContents takes the transactions of the accepted outline, or of this node's own.
 	HandleContents(now time.Duration, block ContentsKnown) effect.List
+	// RecordExecution takes the time that this node needed for the transactions of a block of any round.
+	RecordExecution(transactions protocol.Transactions, duration time.Duration)
 
 	GetStatus() Status
 	// CanShrink reports whether a smaller block than the proposer's at the current height would take much less local work.

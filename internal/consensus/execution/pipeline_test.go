@@ -64,6 +64,8 @@ func describeValue(value any) string {
 		return value.Executed.Hash.String()
 	case Diverged:
 		return fmt.Sprintf("%v mismatched=%t", value.Candidate.Hash, value.Candidate.IsMismatched())
+	case Measured:
+		return fmt.Sprintf("count=%d", len(value.Transactions))
 	case ResultsFinal:
 		return value.Certified.Header.ComputeHash().String()
 	case Certified:

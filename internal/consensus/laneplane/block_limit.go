@@ -17,6 +17,9 @@ const (
 	initialBlockUnits = 24_000
 	// The ceiling doubles after a block that was decided within fastDecisionTime, and otherwise rises by an eighth.
 	fastDecisionTime = 700 * time.Millisecond
+	// Below lastingFailureLevel, a failure probably had another cause than the size, and limits only the later rounds of its height.
+	lastingFailureLevel = 2
+	maxFailureLevel     = 10
 )
 
 // blockLimit bounds this node's blocks, so that a round has the time to execute them. The pacing
@@ -24,8 +27,13 @@ const (
 type blockLimit struct {
 	// estimates follow from the last three executions. One may stall or find its keys cached, so the median counts.
 	estimates [3]int
+	// isOverBudget means that the last took so long that a larger block may fail its round. It then counts at once.
+	isOverBudget bool
 	// ceiling follows from failed rounds, and provenUnits from the largest recent block that committed.
 	ceiling, provenUnits int
+	// failureLevel rises with each height at which a block failed, and falls with each other one.
+	failureLevel    int
+	hasHeightFailed bool
 }
 
 func newBlockLimit() blockLimit {
@@ -35,26 +43,57 @@ func newBlockLimit() blockLimit {
 func (l *blockLimit) getEstimate() int {
 	sorted := l.estimates
 	slices.Sort(sorted[:])
+	if l.isOverBudget {
+		return min(sorted[1], l.estimates[2])
+	}
 	return sorted[1]
 }
 
 func (l *blockLimit) getUnits() int { return max(minBlockUnits, min(l.getEstimate(), l.ceiling)) }
 
-func (l *blockLimit) recordCommit(units int, executionDuration, decisionDuration time.Duration) {
-	duration := max(0, executionDuration-fixedExecutionTime) + executionBudget*minBlockUnits/initialBlockUnits
-	l.estimates = [...]int{l.estimates[1], l.estimates[2], int(time.Duration(units+minBlockUnits) * executionBudget / duration)}
+// getLaneUnits is getUnits without the effect of a single failure, which would leave a backlog at the origins.
+func (l *blockLimit) getLaneUnits() int {
+	if l.failureLevel < lastingFailureLevel {
+		return max(l.getUnits(), l.getEstimate())
+	}
+	return l.getUnits()
+}
+
+// recordExecution ignores an empty block, because the leaderless rounds of an overload would otherwise raise the limit.
+func (l *blockLimit) recordExecution(units int, executionDuration time.Duration) {
+	if units == 0 {
+		return
+	}
+	duration := max(0, executionDuration-fixedExecutionTime)
+	// The prior fades as the measurement grows.
+	priorUnits := time.Duration(minBlockUnits) * max(0, executionBudget/4-duration) / (executionBudget / 4)
+	estimate := int((time.Duration(units) + priorUnits) * executionBudget / (duration + executionBudget*priorUnits/initialBlockUnits))
+	l.estimates, l.isOverBudget = [...]int{l.estimates[1], l.estimates[2], estimate}, duration > executionBudget/2
+}
+
+func (l *blockLimit) recordCommit(units int, decisionDuration time.Duration) {
+	if !l.hasHeightFailed {
+		l.failureLevel = max(0, l.failureLevel-1)
+	}
 	growth := l.ceiling / 8
-	if decisionDuration < fastDecisionTime {
+	if l.failureLevel < lastingFailureLevel {
+		growth = protocol.MaxBlockTransactions
+	} else if decisionDuration < fastDecisionTime {
 		growth = l.ceiling
 	}
 	l.ceiling, l.provenUnits = min(l.ceiling+growth, protocol.MaxBlockTransactions), max(units, l.provenUnits*3/4)
 }
+
+func (l *blockLimit) beginHeight() { l.hasHeightFailed = false }
 
 // recordFailure takes a block of units that was not decided in time. A faulty proposer can fail a round
 // of any size, so unless isSizeLikelyCause, the first failure does not lower the limit below a size that has committed.
 func (l *blockLimit) recordFailure(units int, isSizeLikelyCause bool) {
 	if units <= minBlockUnits {
 		return
+	}
+	if !l.hasHeightFailed {
+		l.hasHeightFailed, l.failureLevel = true, min(l.failureLevel+1, maxFailureLevel)
 	}
 	ceiling := units / 2
 	if !isSizeLikelyCause {

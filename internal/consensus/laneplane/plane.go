@@ -28,7 +28,9 @@ type Plane struct {
 	layouts    []*lanes.Layout
 	blockLimit blockLimit
 	sender     sender
-	follower   followerLimit
+	// isLoadLight means that the last block was below maxSparseRate.
+	isLoadLight bool
+	follower    followerLimit
 	// current and next are those of Current and Next.
 	current, next *heightState
 	dissemination.Height
@@ -81,10 +83,11 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 		p.next = newHeightState(height.Current)
 	}
 	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
+	p.blockLimit.beginHeight()
 	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
 	p.layouts = p.listLayouts()
 	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: time.Duration(height.Parent.System.Parameters.BlockIntervalMs) * time.Millisecond})
-	p.core.SetBlockLimit(p.blockLimit.getUnits())
+	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	return nil
 }
 
@@ -115,6 +118,7 @@ func (p *Plane) EnterRound(now time.Duration, failure dissemination.RoundFailure
 		p.blockLimit.recordFailure(p.core.CountUnits(p.Current.Self().Key()), true)
 	}
 	p.current.hasFailedWithRanges, p.current.closing = p.current.hasNamedRanges, nil
+	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	p.core.EnterRound()
 	p.core.RecordLateBlock(now)
 	return nil
@@ -125,14 +129,15 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 	units := flowcontrol.CountUnits(block.Transactions...)
 	inclusion := p.measureInclusion(block, units)
 	if block.Head.Header.ProposerIndex != protocol.NoProposer {
-		p.blockLimit.recordCommit(units, block.ExecutionDuration, block.DecisionDuration)
+		p.blockLimit.recordCommit(units, block.DecisionDuration)
 	}
-	p.core.SetBlockLimit(p.blockLimit.getUnits())
+	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	if !p.Next.IsValidator() {
 		pendingUnits, _ := p.config.Pool.GetOccupancy()
 		sample := followerSample{at: now, committedUnits: block.OwnUnits, pendingUnits: pendingUnits}
 		p.config.Pool.SetAdmissionLimit(p.follower.recordCommit(sample, p.blockLimit.getUnits()))
 	}
+	p.isLoadLight = 1000*uint64(units) < maxSparseRate*(block.Head.Header.TimeMs-p.Parent.Header.TimeMs)
 	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions}
 	if block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges
@@ -214,6 +219,12 @@ func (p *Plane) createPayload(contents wire.Contents, start int) dissemination.P
 
 // HandleContents does nothing, because what a block omits stays in its lane.
 func (*Plane) HandleContents(time.Duration, dissemination.ContentsKnown) effect.List { return nil }
+
+// RecordExecution implements dissemination.DataPlane.
+func (p *Plane) RecordExecution(transactions protocol.Transactions, duration time.Duration) {
+	p.blockLimit.recordExecution(flowcontrol.CountUnits(transactions...), duration)
+	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
+}
 
 // GetStatus implements dissemination.DataPlane.
 func (p *Plane) GetStatus() dissemination.Status {

@@ -16,6 +16,9 @@ const (
 	hopMargin = 6 * time.Millisecond
 	// A block is late once lateBlockDelay has passed since its cutoff without an outline or a proposal.
 	lateBlockDelay = 400 * time.Millisecond
+	// Below maxSparseRate units a second, a batch of each lanes.FlushInterval is less than half full.
+	maxSparseRate  = 6000
+	sparseInterval = 4 * lanes.FlushInterval
 )
 
 // sender is the progress of moving transactions from the mempool into lanes.
@@ -69,8 +72,18 @@ func (p *Plane) flushPool(now, deadline time.Duration) (effects effect.List) {
 	pendingUnits, freeUnits := p.core.GetStatus().PendingUnits, p.core.CountFreeUnits(now)
 	p.config.Pool.SetAdmissionLimit(pendingUnits + freeUnits)
 	if p.sender = (sender{isOverloaded: freeUnits == 0}); pendingUnits > 0 {
-		p.sender.flushAt = lanes.AlignFlush(now, deadline)
+		p.sender.flushAt = p.scheduleFlush(now, deadline)
 		effects.Add(effect.Wake{At: p.sender.flushAt})
 	}
 	return effects
+}
+
+// scheduleFlush skips flushes under a light load until deadline is near, because only the last ones affect the latency.
+// All origins then flush at about the same times, so the owners cut fewer batches, each of which costs every validator a packet.
+func (p *Plane) scheduleFlush(now, deadline time.Duration) time.Duration {
+	flushAt := lanes.AlignFlush(now, deadline)
+	if p.isLoadLight && deadline-flushAt > sparseInterval && !p.core.GetStatus().HasQueued {
+		return flushAt + (deadline-flushAt)%sparseInterval
+	}
+	return flushAt
 }

@@ -8,10 +8,12 @@ const (
 	minWait     = 400 * time.Millisecond
 	maxWait     = 2 * time.Second
 	drainPeriod = time.Second
-	// minBacklogUnits is permitted to an origin that has no recent traffic.
+	// minBacklogUnits is permitted to an origin that has no recent traffic, unless blocks are very small.
 	minBacklogUnits = 128
 	// A fault is no sign of overload. For faultDuration after one, the backlog may reach what drains within that time.
 	faultDuration = 3 * time.Second
+	// maxFaultDetectionDelay is how long a fault may have limited the backlog before it is noticed.
+	maxFaultDetectionDelay = time.Second
 )
 
 // backlog holds the admitted transactions that no batch has held yet, and derives from them how many more to admit.
@@ -21,9 +23,10 @@ type backlog struct {
 	units   int
 	// drained does not decay between echoes, so a failed round does not lower it.
 	drained meter
-	// The backlog is limited until limitedUntil. Until faultyUntil the limit is at least faultUnits.
-	limitedUntil, faultyUntil time.Duration
-	faultUnits                int
+	// The backlog is limited from limitedSince to limitedUntil. Until faultyUntil it may reach a multiple of drainedBeforeFault.
+	limitedSince, limitedUntil, faultyUntil time.Duration
+	hasCommitSinceFault                     bool
+	drainedBeforeFault                      int
 }
 
 func (b *backlog) addEntry(added *entry) {
@@ -46,32 +49,35 @@ func (b *backlog) getWait(now time.Duration) time.Duration {
 	return now - b.entries[0].admittedAt
 }
 
-// recordFault notes a late block or a failed owner. An origin that was already at its limit gains nothing.
+// recordFault notes a late block or a failed owner. Overload causes those too, so an origin
+// whose backlog was limited before the fault gains nothing, and only an outage extends the allowance.
 func (b *backlog) recordFault(now time.Duration) {
-	if now >= b.faultyUntil {
-		b.faultUnits = 0
-		if b.units < b.getOverloadLimit() {
-			b.faultUnits = b.getOverloadLimit() * int(faultDuration/drainPeriod)
-		}
+	switch {
+	case now < b.faultyUntil && !b.hasCommitSinceFault:
+		b.faultyUntil = now + faultDuration
+	case now >= b.faultyUntil && (now >= b.limitedUntil || now < b.limitedSince+maxFaultDetectionDelay):
+		b.drainedBeforeFault = int(b.drained.sum)
+		b.faultyUntil, b.hasCommitSinceFault = now+faultDuration, false
 	}
-	b.faultyUntil = now + faultDuration
 }
 
-func (b *backlog) getOverloadLimit() int { return max(minBacklogUnits, int(b.drained.sum)) }
-
-// countFreeUnits returns how much more may be admitted. burstUnits is the limit without any sign of overload.
-func (b *backlog) countFreeUnits(now time.Duration, burstUnits int) int {
-	wait, limit := b.getWait(now), burstUnits
+// countFreeUnits returns how much more may be admitted. burstUnits is the limit without any sign of overload,
+// and shareUnits is this node's equal part of a full block.
+func (b *backlog) countFreeUnits(now time.Duration, burstUnits, shareUnits int) int {
+	wait, limit, minUnits := b.getWait(now), burstUnits, min(minBacklogUnits, 1+shareUnits)
 	if wait >= minWait {
+		if now >= b.limitedUntil {
+			b.limitedSince = now
+		}
 		b.limitedUntil = now + maxWait
 	}
 	if wait >= maxWait {
 		limit = 0
 	} else if now < b.limitedUntil {
-		limit = b.getOverloadLimit()
+		limit = max(minUnits, int(b.drained.sum))
 	}
 	if now < b.faultyUntil {
-		limit = max(limit, b.faultUnits)
+		limit = max(limit, max(minUnits, b.drainedBeforeFault)*int(faultDuration/drainPeriod))
 	}
 	return max(0, limit-b.units)
 }

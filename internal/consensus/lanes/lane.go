@@ -66,6 +66,8 @@ type lane struct {
 	byHash map[protocol.Hash]*heldBatch
 	// isSettledStale means that the lane is new here or a block with unknown ranges has committed, so settled may be too low.
 	isSettledStale bool
+	// settledAt is the commit count of the last block that named the lane.
+	settledAt uint64
 }
 
 func newLane(id wire.LaneID, owned *ownership) *lane {

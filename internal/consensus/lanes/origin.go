@@ -124,12 +124,16 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 	for index := range o.queues {
 		o.queues[index] = slices.DeleteFunc(o.queues[index], func(queued *entry) bool { return o.dropIfDone(queued, block.TimeMs) })
 	}
+	o.backlog.hasCommitSinceFault = o.backlog.hasCommitSinceFault || len(block.Transactions) > 0
 	maxCommits := minCommitCount + o.store.window.countBlocks(commitTimeout)
 	for _, used := range o.routes {
 		used.entries = slices.DeleteFunc(used.entries, func(sent *entry) bool { return o.dropIfDone(sent, block.TimeMs) })
 		// An exclusion is the proposer's doing, or a client's, and so does not count against the owner.
 		o.requeueEntries(used, func(sent *entry) bool { return sent.lane != nil && sent.sequence <= sent.lane.settled })
-		o.abandonEntries(now, used, func(sent *entry) bool { return o.store.commitCount-sent.sentAt >= maxCommits })
+		// While blocks take from a lane, its batches wait only for capacity, which a second copy would reduce.
+		o.abandonEntries(now, used, func(sent *entry) bool {
+			return o.store.commitCount-sent.sentAt >= maxCommits && (sent.lane == nil || o.store.commitCount-sent.lane.settledAt >= minCommitCount)
+		})
 	}
 	assertInvariant((o.pendingUnits == 0) == (len(o.pending) == 0), "%d transactions are pending with %d units", len(o.pending), o.pendingUnits)
 }

@@ -86,7 +86,7 @@ func (p *Plane) Flush(now time.Duration) effect.List { return p.origin.flush(now
 // CountFreeUnits returns how much more may be submitted without a long wait.
 func (p *Plane) CountFreeUnits(now time.Duration) int {
 	window := &p.store.window
-	return p.origin.backlog.countFreeUnits(now, min(int(maxBoost*window.rate*maxWait.Seconds()), 3*window.blockLimit))
+	return p.origin.backlog.countFreeUnits(now, min(int(maxBoost*window.rate*maxWait.Seconds()), 3*window.blockLimit), window.blockLimit/p.store.layouts[0].validators.Len())
 }
 
 // RecordLateBlock notes that a fault has delayed the current height, so that the resulting backlog is not taken for overload.
@@ -284,6 +284,8 @@ type Status struct {
 	ArrivedAt time.Duration
 	// PendingUnits were submitted here and have neither committed nor expired. No batch has held BacklogUnits of them.
 	PendingUnits, BacklogUnits int
+	// HasQueued means that some wait for credit or for a usable lane.
+	HasQueued bool
 	// HasUnsettled means that a lane has a batch to propose.
 	HasUnsettled bool
 }
@@ -292,6 +294,7 @@ type Status struct {
 func (p *Plane) GetStatus() Status {
 	return Status{
 		ArrivedAt: p.collector.arrivedAt, PendingUnits: p.origin.pendingUnits, BacklogUnits: p.origin.backlog.units,
+		HasQueued:    p.origin.hasQueued(),
 		HasUnsettled: slices.ContainsFunc(p.store.lanes, (*lane).isProposable),
 	}
 }

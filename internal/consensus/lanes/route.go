@@ -192,12 +192,16 @@ func (o *origin) findProposerRoute(now time.Duration) (first *route) {
 	return first
 }
 
+func (o *origin) hasQueued() bool {
+	return slices.ContainsFunc(o.queues[:], func(queue []*entry) bool { return len(queue) > 0 })
+}
+
 // flush forwards the queued transactions. The proposer's lane takes those that assigned lanes have
 // failed to commit, and all if no assigned lane is usable, so inclusion depends on no owner.
 func (o *origin) flush(now time.Duration) (effects effect.List) {
 	o.checkRoutes(now)
 	o.store.config.Statistics.BacklogUnits.Store(int64(o.backlog.units))
-	if !slices.ContainsFunc(o.queues[:], func(queue []*entry) bool { return len(queue) > 0 }) {
+	if !o.hasQueued() {
 		return nil
 	}
 	assigned := o.listAssignedRoutes(now)

@@ -179,7 +179,7 @@ func (s *store) settleRange(now time.Duration, held *lane, named wire.Range) {
 		}
 	}
 	held.settleBatches(named.Sequence, s.computeExpiry())
-	held.isSettledStale = false
+	held.isSettledStale, held.settledAt = false, s.commitCount
 }
 
 // inferRanges settles the leading batches of which a block with unknown ranges holds the last transaction.

@@ -174,6 +174,9 @@ func (p *Plane) HandleContents(now time.Duration, block dissemination.ContentsKn
 	return p.forwarder.HandleContents(now, block)
 }
 
+// RecordExecution does nothing, because the capacity filter takes only committed blocks.
+func (*Plane) RecordExecution(protocol.Transactions, time.Duration) {}
+
 // GetStatus implements dissemination.DataPlane.
 func (p *Plane) GetStatus() dissemination.Status {
 	status := dissemination.Status{Target: p.forwarder.target, MaxBlockUnits: p.flow.GetCapacity(), IsOverloaded: p.flow.IsOverloaded(), NeedsForwarding: true}

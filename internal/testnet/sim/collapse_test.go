@@ -37,7 +37,7 @@ func requireNoRepeatedWork(t *seededTest, result FleetResult) {
 // The load needs 1.6 Mbit/s, which is two thirds of each link.
 func TestNarrowLinksCarryALoadThatFitsThem(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
-		result := runLoadedFleet(t, FleetOptions{Fault: FleetNarrow, BitRate: 2_400_000, Releases: []int{lastSegmentVersion}})
+		result := runLoadedFleet(t, FleetOptions{Fault: FleetNarrow, BitRate: 2_400_000})
 		require.Greater(t, result.Goodput, 0.9*loadedFleetRate, "the goodput collapses")
 		require.Less(t, result.FaultP99, maxBlockGap, "p99 exceeds the limit")
 		require.LessOrEqual(t, result.MaxBlockGap, maxBlockGap, "no payment settles")

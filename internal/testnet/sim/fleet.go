@@ -86,7 +86,9 @@ type FleetResult struct {
 	Violation *Violation
 	// The latencies cover the payments before the fault, until its end, and after it.
 	BeforeP99, FaultP99, FaultMax, ReturnP99, ReturnMax time.Duration
-	MaxBlockGap                                         time.Duration
+	// AcceptedP99 runs from the last admission of each payment.
+	AcceptedP99 time.Duration
+	MaxBlockGap time.Duration
 	// SlowDuration is the time in which the clients schedule as many payments as took more than 2 s.
 	SlowDuration                                    time.Duration
 	FaultRoundCount, ReturnRoundCount, RefusedCount int
@@ -310,6 +312,7 @@ func (f *fleet) summarizeRun() FleetResult {
 	result.BeforeP99, _ = f.measureLatency(fleetLoadStartAt+time.Second, f.faultAt-overlap)
 	result.FaultP99, result.FaultMax = f.measureLatency(f.faultAt-overlap, returnAt-overlap)
 	result.ReturnP99, result.ReturnMax = f.measureLatency(returnAt-overlap, never)
+	result.AcceptedP99 = f.measureAcceptedLatency()
 	slowest := slices.MaxFunc(f.clients.requests, func(a, b *request) int { return cmp.Compare(a.receiptAt-a.scheduledAt, b.receiptAt-b.scheduledAt) })
 	result.Timeline = append(result.Timeline, fmt.Sprintf("slowest receipt: scheduled at %.3f, last admitted at %.3f, in height %d, received at %.3f",
 		slowest.scheduledAt.Seconds(), slowest.admittedAt.Seconds(), slowest.height, slowest.receiptAt.Seconds()))

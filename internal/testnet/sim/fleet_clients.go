@@ -111,3 +111,15 @@ func (f *fleet) measureLatency(startAt, endAt time.Duration) (p99, maximum time.
 	slices.Sort(latencies)
 	return latencies[(len(latencies)-1)*99/100], slices.Max(latencies)
 }
+
+// measureAcceptedLatency returns the p99 from the last admission of each payment.
+func (f *fleet) measureAcceptedLatency() time.Duration {
+	latencies := []time.Duration{0}
+	for _, sent := range f.clients.requests {
+		if sent.admittedAt != 0 {
+			latencies = append(latencies, cmp.Or(sent.receiptAt, f.now)-sent.admittedAt)
+		}
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)*99/100]
+}

@@ -11,6 +11,13 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+func (l *blockLimit) getLaneUnits() int {
+	if release.Fault == "small-blocks" {
+		return l.getUnits()
+	}
+	return l.getLaneUnitsWithoutFault()
+}
+
 func (l *blockLimit) getUnits() int {
 	if release.Fault == "small-blocks" {
 		return 25
