@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
+)
+
+// The last host is a follower. Hosts start on releases 5 and 6, and the last upgrade precedes the activation by several blocks.
+func TestSwitchToLanesFailsNoRoundAndDelaysNoPayment(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		const margin = 3 * time.Second
+		s := newScenario(t, 13, func(p *plan) {
+			p.genesisVersion, p.targetVersion, p.hasMixedReleases = lastSegmentVersion, release.Number, true
+			p.upgradesEndAt, p.activationDelay, p.faultsEndAt = 8*time.Second, 15, 45*time.Second
+			p.powers = append(p.powers, 0)
+			p.changedPowers = slices.Clone(p.powers)
+		})
+		load := offerLoad(s, 300)
+		load.entryHosts = s.hosts
+		var switchedAt time.Duration
+		var failedAt []time.Duration
+		s.observeBlock = func(round uint32) {
+			if round > 0 {
+				failedAt = append(failedAt, s.now)
+			}
+			if switchedAt == 0 && s.hasLanes() {
+				switchedAt = s.now
+			}
+		}
+		s.runTicksUntil(s.plan.faultsEndAt)
+		t.requireNoViolation(s.result)
+
+		isNearSwitch := func(at time.Duration) bool { return (at - switchedAt).Abs() < margin }
+		require.False(t, slices.ContainsFunc(failedAt, isNearSwitch), "rounds fail at %v, and the switch is at %s", failedAt, switchedAt)
+		load.settled = slices.DeleteFunc(load.settled, func(sample loadSample) bool { return !isNearSwitch(sample.scheduledAt) })
+		require.Len(t, load.settled, int(300*2*margin/time.Second), "payments near the switch at %s are missing", switchedAt)
+		requireLess(t, load.computeP99(0), 1700*time.Millisecond, "p99 exceeds the limit")
+		require.Zero(t, load.refusedCount)
+	})
+}
+
+// A node keeps a transaction until it commits, whatever its role. One validator leaves the set, and a follower joins it.
+func TestLanesSettlePaymentsOfEveryNodeAcrossAChangeOfTheSet(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 7, func(p *plan) {
+			p.genesisVersion, p.targetVersion, p.isScripted, p.faultsEndAt = release.Number, release.Number, true, 35*time.Second
+			p.powers = append(p.powers, 0)
+			p.changedPowers = slices.Clone(p.powers)
+			p.changedPowers[3], p.changedPowers[7] = 0, 10
+		})
+		load := offerLoad(s, 300)
+		load.entryHosts = s.hosts
+		s.scheduleAt(10*time.Second, s.proposeSetChange)
+		s.observeBlock = func(round uint32) { require.Zero(t, round, "round of height %d", s.ledger.header.Height) }
+		s.runTicksUntil(s.plan.faultsEndAt)
+
+		t.requireNoViolation(s.result)
+		require.Equal(t, 1, s.result.Counters["branch/validator_set_change"])
+		require.Empty(t, load.pending)
+		require.Zero(t, load.refusedCount)
+		requireLess(t, load.computeP99(0), 2500*time.Millisecond, "p99 exceeds the limit")
+	})
+}
