@@ -66,9 +66,10 @@ func (l *blockLimit) recordExecution(units int, executionDuration time.Duration)
 	}
 	duration := max(0, executionDuration-fixedExecutionTime)
 	// The prior fades as the measurement grows.
-	priorUnits := time.Duration(minBlockUnits) * max(0, executionBudget/4-duration) / (executionBudget / 4)
-	estimate := int((time.Duration(units) + priorUnits) * executionBudget / (duration + executionBudget*priorUnits/initialBlockUnits))
-	l.estimates, l.isOverBudget = [...]int{l.estimates[1], l.estimates[2], estimate}, duration > executionBudget/2
+	priorUnits := int(minBlockUnits * max(0, executionBudget/4-duration) / (executionBudget / 4))
+	duration, isOverBudget := duration+executionBudget*time.Duration(priorUnits)/initialBlockUnits, duration > executionBudget/2
+	estimate := int(time.Duration(units+priorUnits) * executionBudget / duration)
+	l.estimates, l.isOverBudget = [...]int{l.estimates[1], l.estimates[2], estimate}, isOverBudget
 }
 
 func (l *blockLimit) recordCommit(units int, decisionDuration time.Duration) {

@@ -31,8 +31,7 @@ var knownFailures = map[string][]knownFailure{
 		{"p99 exceeds the limit", 40, 40, unbounded},
 	},
 	"TestFailedRoundsMultiplyNeitherBytesNorExecutions": {
-		{"transfers are sent again", 40, 40, unbounded},
-		{"transfers are executed again", 40, 40, unbounded},
+		{"transfers are executed again", 13, 40, unbounded},
 	},
 	"TestFaultyProposersAreSuspended/abandon_outline": {
 		{"p99 exceeds the limit", 3, 40, 8},
@@ -66,10 +65,9 @@ var knownFailures = map[string][]knownFailure{
 		{"p99 exceeds the limit", 1, 48, 0.2},
 	},
 	"TestGoodputStaysNearTheCapacityUnderCPUOverload": {
-		{"the goodput collapses", 37, 40, unbounded},
-		{"no payment settles", 38, 40, unbounded},
-		{"transfers are sent again", 40, 40, unbounded},
-		{"transfers are executed again", 39, 40, unbounded},
+		{"the goodput collapses", 4, 40, unbounded},
+		{"no payment settles", 4, 40, unbounded},
+		{"transfers are sent again", 6, 40, unbounded},
 	},
 	"TestLaggingNodeForwardsBeforeTheCutoff": {
 		{"too many transactions are forwarded again", 1, 40, 8},
@@ -80,11 +78,6 @@ var knownFailures = map[string][]knownFailure{
 	"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum": {
 		{"sends link states", 4, 40, 750},
 		{"a round fails", 4, 40, 4},
-	},
-	"TestNarrowLinksCarryALoadThatFitsThem": {
-		{"the goodput collapses", 15, 20, unbounded},
-		{"p99 exceeds the limit", 19, 20, unbounded},
-		{"transfers are sent again", 7, 20, unbounded},
 	},
 	"TestNetworkCommitsWhatASlowLinkCarries": {
 		{"the throughput is too low", 1, 40, 1900},

@@ -1,0 +1,48 @@
+# Two data planes in one replica
+
+## Problem
+
+[Lanes](lanes.md) won against the segment stream as a prototype. Whole nodes had to use them from protocol version 6, keep segments for earlier versions, and change from one to the other at an activation without a failed round. `Replica` called about 40 methods of four components of the segment path.
+
+## The interface
+
+`dissemination.DataPlane` is all that `Replica` knows of either. `selectPlane` reads `Config.HasLanes` of the height's rules, and nothing else tells them apart. The `Assembler` keeps proposals, outlines and the pull of a certified body, and a `FollowerLink` the followers' transactions.
+
+- The plan had one `Advance`. The interface has four steps instead, because the order of effects within a replica's `Advance` had to stay as it was.
+- A payload is a list of parts that `wire.Contents` names, so the event loop concatenates nothing.
+- `HasLanes` is not in the rules digest, because it affects no block.
+
+After the extraction, 13 of 16 random schedules had the same checksum of all messages and their times. I compared the trace of one of the other three. It first differs where a follower becomes a validator: its first batch leaves 13 ms later, because the two roles no longer share a timer.
+
+## The switch
+
+The plan let the lanes start when a proposal announces version 6, and kept segments from forwarding for the first lane height. Neither is built. Early lane messages wait in the replica's deferred queue, and at the commit the lanes take every pending transaction from the mempool. The cost is one flush that segments sent in vain. `TestSwitchToLanesFailsNoRoundAndDelaysNoPayment` requires no failed round and a p99 below 1.7 s within 3 s of the switch.
+
+The prototype let a restarted process own no lane for up to 20 s. After a restart of all validators, no payment would have settled for that long. A lane's ID therefore has a nonce of its process.
+
+## Admission and followers
+
+The mempool stays the front. It wakes an idle replica at the first admission, where polling would have cost 40 calls of `Advance` a second.
+
+A follower sees no batches. It limits admission once what was pending 3 s ago has not committed, so it reacts about 2.5 s later than a validator. It sends a transaction again after two seconds instead of two heights, because with 100 ms blocks a correct lane needs about five.
+
+## Overloaded processors
+
+`TestGoodputStaysNearTheCapacityUnderCPUOverload` makes each transaction 60 times as costly, so that 16 simulated validators have the capacity for about 650 of the 1,000 tx/s offered. Each row adds to the previous one, on seeds 0 to 9. *Accepted* is the p99 from a payment's last admission.
+
+| Change | tx/s | Longest gap, s | Bytes | Accepted, s |
+|---|---|---|---|---|
+| Lanes as first integrated, seed 1 | Almost none | 23.9 | | |
+| The block limit learns from every execution | 483 to 659 | 2.2 to 5.1 | 268 to 336 | |
+| Sparse flushes, no second copy of what waits in a moving lane, and larger windows | 487 to 688 | 2.1 to 5.1 | 239 to 297 | 11 to 17 |
+| Overload does not extend the allowance for faults, with the earlier windows | 497 to 728 | 2.1 to 5.1 | 197 to 251 | 6 to 15 |
+
+- **The first design measured only committed blocks.** Once a block was too slow, only empty ones committed, so nothing lowered the limit, and the proposals grew from 994 to 11,891 transactions.
+- **Sparse flushes.** At 1,000 tx/s a batch of 25 ms held six transfers, and headers and packets were a quarter of the bytes. Only the last flushes before a cutoff affect latency, so below 6,000 tx/s origins flush every 100 ms until the last 100 ms.
+- **A failed round is weak evidence.** When lost prevotes failed every other height, halving the limit took it to 500 units on one seed, with 7,783 refusals and 2.8 executions for each transfer. A single failure now limits only the later rounds of its height, and that seed has no refusal and 1.5 executions.
+
+## What remains
+
+- Under processor overload, the windows of standbys, proposers and the previous term add up to several blocks, and a block takes equally from each lane. The longest lane then waits over 10 s on seeds that begin with two failed rounds. One window for all lanes, or taking the oldest batches first, should end that.
+- A failed round's execution is discarded. The next proposer could begin with the same ranges, and validators could keep that execution as a prefix.
+- A session that is replaced loses its queued forwards until the origin's echo timeout.
