@@ -51,6 +51,7 @@ disagreement='assertion violated.*decidedBlock=='
 unsupported_confirmation='assertion violated.*decidedBlock!='
 missed_deadline='assertion violated.*deadlineRound'
 deadlock='pan:1: invalid end state'
+split_round='assertion violated.*choice==0'
 low_fence='assertion violated.*forgottenHeight'
 second_certificate='assertion violated.*repeatCounts'
 certified_orphan='assertion violated.*hasCertifiedOrphan'
@@ -82,6 +83,16 @@ check_model "$no_error" progress -DSUPPORTER_COUNT=1
 check_model "$no_error" progress -DSUPPORTER_COUNT=2
 check_model "$unsupported_confirmation" progress -DSUPPORTER_COUNT=1 -DCONFIRM_WITHOUT_SUPPORT
 check_model "$missed_deadline" progress -DSUPPORTER_COUNT=2 -DREQUIRE_SUPPORT_DESPITE_CERTIFICATE
+
+check_model "$no_error" leaderless
+check_model "$split_round" leaderless -DACCEPT_ANY_CERTIFICATE
+check_model "$split_round" leaderless -DACCEPT_LATE_PRECOMMIT
+check_model "$split_round" leaderless -DIGNORE_SECOND_SUPPORTER
+check_model "$split_round" leaderless -DNEVER_RELAY
+check_model "$split_round" leaderless -DSECOND_DELAY=4
+# These two are limits of the rule, and no mutations.
+check_model "$split_round" leaderless -DFAULTY_COUNT=2
+check_model "$split_round" leaderless -DSECOND_CERTIFICATE
 
 check_model "$no_error" fence
 check_model "$low_fence" fence -DFENCE_MARGIN=1

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +24,12 @@ func TestFaultyProposerLosesItsTurns(t *testing.T) {
 			run.waitForBlocks(2*quietHeightCount + 10)
 			run.requirePromises()
 
+			// A late proposal commits nothing, so only the log of its proposer shows that turn.
+			lateTurns := run.findLogEntries(faultyIndex, "injected a fault")
 			var lastTurnHeight, longestGap uint64
 			for _, certified := range run.readHeaders(0) {
-				if header := certified.Header; header.ProposerIndex == faultyIndex {
+				header := certified.Header
+				if header.ProposerIndex == faultyIndex || slices.ContainsFunc(lateTurns, func(entry logEntry) bool { return entry.Height == header.Height }) {
 					lastTurnHeight = header.Height
 				} else {
 					longestGap = max(longestGap, header.Height-lastTurnHeight)

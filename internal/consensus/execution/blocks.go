@@ -93,6 +93,11 @@ func (p *Pipeline) IsExecuting() bool {
 		slices.ContainsFunc(p.current.candidates, func(block *Candidate) bool { return block.execution == effect.TaskRunning })
 }
 
+// IsSaving reports whether the body of a candidate is being made durable.
+func (p *Pipeline) IsSaving() bool {
+	return slices.ContainsFunc(p.current.candidates, func(block *Candidate) bool { return block.saving == effect.TaskRunning })
+}
+
 // IsCommitting reports whether the current height has reached ReadyToCommit.
 func (p *Pipeline) IsCommitting() bool { return p.current.isCommitting }
 

@@ -9,31 +9,46 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// handleExpiry acts on an expired timer. A timeout would end this node's voting, and with it the round of
-// a bare quorum. So the node only complains, until requiredPower has complained or it is timeOutAt.
-// A timer that a late message has renewed signs nothing.
-func (p *Pacemaker) handleExpiry(now, timeOutAt time.Duration, requiredPower uint64) (effects effect.List) {
-	isFirst := !p.round.hasExpired
-	if isFirst {
-		p.round.hasExpired, p.round.expiredAt = true, now
-	}
-	if p.current.Self().Supports(wire.CapabilityComplaints) && now < timeOutAt {
-		if isFirst {
-			p.recordComplaint(p.current.SelfIndex(), p.state.Round())
+// TimeOut asks the caller to time out of the current round.
+type TimeOut struct{}
+
+// SkipNextRound asks the caller to time out of the current round and the next with one vote.
+type SkipNextRound struct{}
+
+// handleExpiry acts on a deadline that has passed. A timeout would end this node's voting, so it only complains until
+// a quorum has complained. That quorum can run the next round by itself. A validator that is still executing or syncing
+// does not complain, so the round waits for it exactly if no quorum exists without it.
+func (p *Pacemaker) handleExpiry(now time.Duration) (effects effect.List) {
+	round := p.state.Round()
+	if !p.round.hasComplained {
+		p.round.hasComplained = true
+		p.recordComplaint(p.current.SelfIndex(), round)
+		if p.canComplain() {
 			effects = p.ResendComplaint(p.current.OtherKeys()...)
 		}
-		if p.round.requiredPower = requiredPower; !p.isComplaintSupported() {
-			return append(effects, effect.Wake{At: timeOutAt})
+	}
+	if !p.hasComplaintQuorum(round) && p.canComplain() {
+		if budgetEnd := p.getBudgetEnd(); now < budgetEnd {
+			return append(effects, effect.Wake{At: budgetEnd})
+		}
+		if !p.mayLackComplaints(round) {
+			return effects
 		}
 	}
-	p.logger.Warn("round timed out", "height", p.current.Height(), "round", p.state.Round(),
+	p.logger.Warn("round timed out", "height", p.current.Height(), "round", round, "timeout", p.computeTimeout(),
 		"has_proposal", p.round.hasProposal, "has_outline", p.HasAttempt(), "step", int(p.state.Step()))
-	return append(effects, p.chooseTimeout(now))
+	// One vote saves an fsync and a message delay if the next round would be skipped, however soon it began.
+	// During an outage it would open that round without a quorum, and the block would count as too slow.
+	if p.hasComplaintQuorum(round) && p.IsLeaderless(round+2) && !p.canRoundFinish(now+p.forwardDelay) {
+		return append(effects, SkipNextRound{})
+	}
+	p.round.endedAt = now
+	return append(effects, TimeOut{})
 }
 
 // ResendComplaint repeats this node's complaint about the current round, unless its timeout has replaced that.
 func (p *Pacemaker) ResendComplaint(recipients ...protocol.PublicKey) effect.List {
-	if !p.round.hasExpired || p.state.Step() >= protocol.VoteTimeout {
+	if !p.round.hasComplained || p.state.Step() >= protocol.VoteTimeout {
 		return nil
 	}
 	return effect.SendTo(wire.Complaint{Height: p.current.Height(), Round: p.round.number}, recipients...)
@@ -46,29 +61,34 @@ func (p *Pacemaker) HandleComplaint(now time.Duration, sender *peers.Peer, compl
 		return nil
 	}
 	p.recordComplaint(index, complaint.Round)
-	if p.round.hasExpired && p.state.Step() < protocol.VoteTimeout && p.isComplaintSupported() ||
-		!p.IsProposerChosen() && p.ChooseProposer(p.current, p.state.Round()) != p.round.proposer {
+	canTimeOut := p.round.hasComplained && p.state.Step() < protocol.VoteTimeout && p.hasComplaintQuorum(p.state.Round())
+	if canTimeOut || !p.IsProposerChosen() && p.ChooseProposer(p.current, p.state.Round()) != p.round.proposer {
 		return effect.WakeAt(now)
 	}
 	return nil
 }
 
-func (p *Pacemaker) recordComplaint(validatorIndex int, round uint32) {
-	p.complainedRounds[validatorIndex] = max(p.complainedRounds[validatorIndex], uint64(round)+1)
+// HandleOwnDispute ends the round of the disputed block at once, because waiting cannot make this node vote for it.
+func (p *Pacemaker) HandleOwnDispute(blockHash protocol.Hash, progress BlockProgress) effect.List {
+	round := p.state.Round()
+	for _, proposed := range progress.Proposals {
+		if proposed.BlockHash == blockHash && proposed.Round == round && p.current.At(int(proposed.ProposerIndex)) == p.ChooseProposer(p.current, round) {
+			return effect.List{TimeOut{}}
+		}
+	}
+	return nil
 }
 
-func (p *Pacemaker) hasComplained(validatorIndex int, round uint32) bool {
-	return p.complainedRounds[validatorIndex] > uint64(round) || p.state.HasTimedOut(validatorIndex, round)
+// mayLackComplaints reports whether missing links can explain why no quorum has complained here. Complaints are
+// unsigned, so no third validator can repair their loss, whereas a timeout travels like any vote.
+func (p *Pacemaker) mayLackComplaints(round uint32) bool {
+	return p.hasAnyTimedOut(round) || !p.current.IsQuorum(func(index int) bool { return p.current.At(index).IsConnected() })
 }
 
-func (p *Pacemaker) isComplaintSupported() bool {
-	return p.current.SumPower(func(index int) bool { return p.hasComplained(index, p.state.Round()) }) >= p.round.requiredPower
+func (p *Pacemaker) hasAnyTimedOut(round uint32) bool {
+	return p.current.SumPower(func(index int) bool { return p.state.HasTimedOut(index, round) }) > 0
 }
 
-// canAllComplain reports whether no connected validator keeps the later deadlines of a release without complaints.
-func (p *Pacemaker) canAllComplain() bool { return p.current.SumPower(p.lacksComplaints) == 0 }
-
-func (p *Pacemaker) lacksComplaints(validatorIndex int) bool {
-	validator := p.current.At(validatorIndex)
-	return validator.IsConnected() && !validator.Supports(wire.CapabilityComplaints)
+func (p *Pacemaker) hasComplaintQuorum(round uint32) bool {
+	return p.current.IsQuorum(func(index int) bool { return p.hasComplained(index, round) })
 }

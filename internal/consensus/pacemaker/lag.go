@@ -7,6 +7,21 @@ import (
 	"nerova.example/ledger/internal/consensus/peers"
 )
 
+const (
+	// Local execution lags once it runs maxExecutionLag past the decision or, where
+	// no decision can precede this node's vote, maxAwaitedExecution past the outline.
+	maxExecutionLag     = 30 * time.Millisecond
+	maxAwaitedExecution = 400 * time.Millisecond
+	// A disk is slow once minSlowSyncCount consecutive signing requests took more than maxSyncDuration.
+	maxSyncDuration  = 100 * time.Millisecond
+	minSlowSyncCount = 3
+	// usualDeliveryDelay is the time from the cutoff until a whole block has arrived. A longer one is no lag.
+	usualDeliveryDelay = 250 * time.Millisecond
+	// A block that lacks shards maxDeliveryDelay after its outline is evidence of a slow link for lateDeliveryWindow heights.
+	maxDeliveryDelay   = 2 * usualDeliveryDelay
+	lateDeliveryWindow = 30
+)
+
 // MeasureLag reports whether this node's disk or link is slow, or it is still executing a block that a quorum decided
 // a while ago, or for which a bare quorum waits. The next proposer keeps its turn: it lags
 // because it is collecting its block, which a replacement would have to start from nothing.
@@ -14,7 +29,9 @@ func (p *Pacemaker) MeasureLag(now time.Duration, progress BlockProgress) peers.
 	if !p.state.IsVoting() || progress.IsCommitting || progress.WasBodyMissing || p.IsNextProposer() {
 		return peers.Lag{}
 	}
-	if p.slowSyncCount >= minSlowSyncCount || p.HasSlowLink() {
+	// One late delivery suffices if a height has failed too, which a faulty proposer alone cannot cause while others hold its block.
+	hasFailedDelivery := len(p.lateDeliveryHeights) > 0 && p.meter.backoffCount > 0
+	if p.slowSyncCount >= minSlowSyncCount || p.HasSlowLink() || hasFailedDelivery {
 		return peers.Lag{IsLagging: true}
 	}
 	deadline, isDecided := p.decidedAt+maxExecutionLag, p.state.CommitCertificate() != nil

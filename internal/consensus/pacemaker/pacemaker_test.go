@@ -51,18 +51,29 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 				n.Printf("height %d round %d: %v at %v", cutoff.Height, cutoff.Round, cutoff.Proposer.Key(), cutoff.At)
 			}
 		},
-		// proposal comes from the chosen proposer. With the flag checked, this node has finished its work on it.
+		// proposal comes from the chosen proposer. With the flag checked, this node has finished its work on it, and with incomplete it lacks shards.
 		"proposal": func(a consensustest.Arguments) {
 			index, _ := n.Current.FindIndex(p.ChooseProposer(n.Current, n.Machine.Round()))
-			progress.Proposals = []ProposalProgress{{Round: n.Machine.Round(), ProposerIndex: uint16(index), BlockHash: n.GetBlockHash("a"), IsChecked: a.HasKey("checked")}}
+			progress.Proposals = []ProposalProgress{{Round: n.Machine.Round(), ProposerIndex: uint16(index), BlockHash: n.GetBlockHash("a"), IsChecked: a.HasKey("checked"), LacksShards: a.HasKey("incomplete")}}
 			n.RecordEffects(p.HandleProposal(n.Now, uint16(index)))
 		},
-		"slow-height": func(a consensustest.Arguments) {
-			for range max(1, a.GetInt("repeat")) {
-				p.RecordSlowHeight(func(int) bool { return a.HasKey("disputed") })
-			}
-			n.Printf("extension %v", p.GetSlowHeightExtension())
+		// work sets the local work that is under way.
+		"work": func(a consensustest.Arguments) {
+			progress.IsExecuting, progress.IsSyncing, progress.IsBlockMinimal = a.HasKey("executing"), a.HasKey("syncing"), a.HasKey("minimal")
 		},
+		// sample records repeat turns of a proposer, or with the flag failed one failure.
+		"sample": func(a consensustest.Arguments) {
+			proposer := n.GetPeer(a.GetString("from"))
+			for range a.GetInt("repeat") {
+				p.meter.recordCertificate(proposer, a.GetDuration("duration"))
+			}
+			if a.HasKey("failed") {
+				p.meter.recordFailedTurn(proposer)
+			}
+			n.Printf("timeout %v, and %v for this proposer", p.meter.computeTimeout(nil, minTimeout), p.meter.computeTimeout(proposer, minTimeout))
+		},
+		"back-off": func(consensustest.Arguments) { p.meter.recordHeight(true) },
+		"version":  func(a consensustest.Arguments) { p.version = protocol.Version(a.GetInt("number")) },
 		"finish-height": func(a consensustest.Arguments) {
 			commit := Commit{BlockAge: a.GetDuration("block-age"), ProposalReceivedAt: a.GetDuration("received"), IsLeaderless: !a.HasKey("proposer")}
 			if !commit.IsLeaderless {
@@ -84,7 +95,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 	}
 	return consensustest.Component{Commands: commands, BeginHeight: func() {
 		progress = BlockProgress{}
-		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, Election: v1.Define().Config.Election, BlockInterval: time.Second})
+		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, Election: v1.Define().Config.Election, BlockInterval: time.Second, NeedsForwarding: true})
 	}, HandleMachineEffect: func(requested effect.Effect) {
 		switch e := requested.(type) {
 		case consensus.EnterRound:

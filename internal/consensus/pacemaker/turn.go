@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
+
+// maxRoundChangeDuration is the longest time from a complaint to the next round while a quorum is connected.
+const maxRoundChangeDuration = 500 * time.Millisecond
 
 // Turn is what this node measured of the first-ranked validator's round 0.
 type Turn struct {
@@ -17,6 +19,8 @@ type Turn struct {
 	// WasResponsive means that its messages arrived without a gap, or its prevote long before
 	// its proposal. No partition or delay then explains the round.
 	WasResponsive bool
+	// WasStalled means that this node complained, or waited long for the decision after its last vote.
+	WasStalled bool
 	// These run from the cutoff to the arrival of the proposal, to the own prevote, and to the prevote certificate.
 	ProposalDelay, PrevoteDelay, Duration time.Duration
 }
@@ -47,9 +51,13 @@ func (p *Pacemaker) HandlePrevote(now time.Duration, prevote protocol.Vote) {
 }
 
 func (p *Pacemaker) wasResponsive(until time.Duration) bool {
-	trace, timeout, expectedAt := p.round.trace, p.scaleDuration(silenceTimeout), p.round.proposeAt
-	if p.current.At(p.findFirstRank(0)).Supports(wire.CapabilityComplaints) {
+	trace, timeout, expectedAt := p.round.trace, p.scaleDuration(minTimeout), p.round.proposeAt
+	switch proposer := p.current.At(p.findFirstRank(0)); {
+	case p.sendsIntents(proposer):
 		expectedAt = p.round.enteredAt + p.scaleDuration(intentInterval)
+	case p.round.proposer != proposer || p.round.replacedAt != 0:
+		// It counted as down while the transactions were sent, and may have been cut off.
+		return false
 	}
 	until = cmp.Or(trace.proposalAt, until)
 	return !trace.hasGap && until < max(trace.lastMessageAt, expectedAt)+timeout || trace.prevoteAt != 0 && until > trace.prevoteAt+timeout
@@ -61,17 +69,17 @@ func (p *Pacemaker) MeasureFailedTurn(now time.Duration, hasRejection bool) Turn
 	if hasRejection {
 		return Turn{Proposer: p.findAccountable(now), WasResponsive: p.round.trace.proposalAt != 0}
 	}
-	expiredAt := p.round.proposeAt + proposalTimeout
-	if p.round.hasExpired {
-		expiredAt = p.round.expiredAt
-	} else if p.HasAttempt() {
-		expiredAt = p.round.proposeAt + roundTimeout
-	}
-	if now < expiredAt || now > expiredAt+p.scaleDuration(maxRoundChangeDuration) {
+	wasCutShort := now < p.round.proposeAt+p.computeTimeout() && !p.round.hasComplained
+	if wasCutShort || p.wasRoundChangeLate(now) || p.round.wasNearQuorum {
 		return Turn{}
 	}
 	// Without an outline, the proposer may still be executing a large parent.
-	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.HasAttempt() && p.wasResponsive(expiredAt)}
+	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.HasAttempt() && p.wasResponsive(now)}
+}
+
+// wasRoundChangeLate reports whether the round that ends at now outlasted this node's deadline by more than a connected quorum needs.
+func (p *Pacemaker) wasRoundChangeLate(now time.Duration) bool {
+	return p.round.hasComplained && now > p.round.expiredAt+p.scaleDuration(maxRoundChangeDuration)
 }
 
 // IsBlockDelivered reports whether this node prevoted in round 0, or is still receiving or executing a block.
@@ -91,8 +99,14 @@ func (p *Pacemaker) MeasureTurn(now, cutoffAt time.Duration) Turn {
 		return Turn{}
 	}
 	cutoffAt = max(p.round.proposeAt, min(cutoffAt, p.round.latestCutoffAt))
+	accountable := p.findAccountable(now)
+	if p.wasRoundChangeLate(p.decidedAt) {
+		// The round outlasted this node's complaint, so no quorum agreed with it, or none was connected.
+		accountable = nil
+	}
 	return Turn{
-		Proposer: p.findAccountable(now), WasResponsive: p.wasResponsive(now),
+		Proposer: accountable, WasResponsive: p.wasResponsive(now),
+		WasStalled:    p.round.hasComplained || p.decidedAt > p.round.votedAt+p.scaleDuration(maxRoundChangeDuration),
 		PrevoteDelay:  cmp.Or(p.round.prevotedAt, p.decidedAt) - cutoffAt,
 		ProposalDelay: p.round.trace.proposalAt - cutoffAt, Duration: cmp.Or(p.round.precommittedAt, p.decidedAt) - cutoffAt,
 	}

@@ -76,7 +76,7 @@ type Reporter struct {
 	durations []time.Duration
 	// isLoaded means that the last block exceeded maxIdleExecution.
 	isLoaded bool
-	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
+	// unalignedHeight follows a late block, or a round that stalled or failed, after which the validators disagree on the cutoff.
 	unalignedHeight uint64
 	// No failure counts below warmHeight.
 	warmHeight     uint64
@@ -146,7 +146,7 @@ func (r *Reporter) HandleCommit(turn Turn) (effects effect.List) {
 	if turn.Proposer != nil {
 		r.durations = append(r.durations[1:], turn.Duration)
 	}
-	if isLate {
+	if isLate || turn.WasStalled {
 		r.unalignedHeight = r.current.Height() + 1
 	}
 	return effects

@@ -6,6 +6,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/readiness"
 	"nerova.example/ledger/internal/ledger/rules"
@@ -33,6 +34,7 @@ type Endorse struct{ BlockHash protocol.Hash }
 // Schedule is the part of *pacemaker.Pacemaker that a Selector reads.
 type Schedule interface {
 	IsLeaderless(round uint32) bool
+	GetLeaderlessChoice() pacemaker.LeaderlessChoice
 	MustPropose() bool
 }
 
@@ -73,7 +75,9 @@ func (s *Selector) SelectOwnBlock() effect.List {
 	switch {
 	case s.state.CommitCertificate() != nil || s.state.Step() != 0:
 		return nil
-	case isLeaderless && highest != nil:
+	case isLeaderless && s.config.Schedule.GetLeaderlessChoice() == pacemaker.ChoicePending:
+		return nil
+	case isLeaderless && highest != nil && s.config.Schedule.GetLeaderlessChoice() == pacemaker.ChoiceCertified:
 		return effect.List{Endorse{BlockHash: highest.Ballot().BlockHash}}
 	case s.config.HasOwnBlock():
 		return nil

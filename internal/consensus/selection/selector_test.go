@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -18,6 +19,10 @@ type dependencies struct {
 }
 
 func (*dependencies) IsLeaderless(round uint32) bool { return round == 2 }
+
+func (*dependencies) GetLeaderlessChoice() pacemaker.LeaderlessChoice {
+	return pacemaker.ChoiceCertified
+}
 
 func (d *dependencies) MustPropose() bool { return d.mustPropose }
 

@@ -58,9 +58,6 @@ var knownFailures = map[string][]knownFailure{
 	"TestFaultyRelaysDelayNoBlock": {
 		{"the relays delay a block", 7, 40, 4},
 	},
-	"TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound": {
-		{"the gap exceeds the bound", 40, 40, unbounded},
-	},
 	"TestFloodOfMoreThanABlockDisplacesNoPayment/3000": {
 		{"p99 exceeds the limit", 1, 48, 0.2},
 	},
@@ -72,9 +69,6 @@ var knownFailures = map[string][]knownFailure{
 	"TestLaggingNodeForwardsBeforeTheCutoff": {
 		{"too many transactions are forwarded again", 1, 40, 8},
 	},
-	"TestLateCertificateDoesNotSplitTheLeaderlessRound": {
-		{"the gap exceeds the bound", 4, 4, unbounded},
-	},
 	"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum": {
 		{"sends link states", 4, 40, 750},
 		{"a round fails", 4, 40, 4},
@@ -84,12 +78,6 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet": {
 		{"no block follows", 40, 40, unbounded},
-	},
-	"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip": {
-		{"is correct, but suspended", 6, 40, 1},
-	},
-	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s": {
-		{"is correct, but suspended", 2, 40, 1},
 	},
 	"TestOutdatedStatusDoesNotExcludeValidator/lost_offer_after_withdrawal": {
 		{"a peer is not live", 1, 40, 1},

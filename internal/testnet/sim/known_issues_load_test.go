@@ -117,19 +117,6 @@ func TestBurstIsNotRefusedDuringConcurrentCheckpoints(t *testing.T) {
 	})
 }
 
-// A height needs three fsyncs of the slow validator, which is 3 s.
-func TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
-		s := newIdleNetwork(t, 4, true)
-		s.killHost(s.hosts[3], time.Hour)
-		require.Less(t, measureLongestGap(s, s.now+maxBlockGap), maxBlockGap)
-		s.delaySyncs(s.hosts[2], time.Second, time.Hour)
-		longestGap := measureLongestGap(s, s.now+4*maxBlockGap)
-
-		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
-	})
-}
-
 // The task costs are scaled so that 300 tx/s need the CPU time of 10,000 tx/s. One validator returns after 20 s
 // with cold memory, which triples those costs, and another stops a second later.
 func TestRestartedValidatorVotesInTimeForASecondFault(t *testing.T) {

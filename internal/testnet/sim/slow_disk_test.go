@@ -49,6 +49,19 @@ func TestTimeoutsAdaptToTheDiskOfANeededValidator(t *testing.T) {
 	}
 }
 
+// A height needs three fsyncs of the slow validator, which is 3 s.
+func TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newIdleNetwork(t, 4, true)
+		s.killHost(s.hosts[3], time.Hour)
+		require.Less(t, measureLongestGap(s, s.now+maxBlockGap), maxBlockGap)
+		s.delaySyncs(s.hosts[2], time.Second, time.Hour)
+		longestGap := measureLongestGap(s, s.now+4*maxBlockGap)
+
+		requireAtMost(t, longestGap, maxBlockGap, "the gap exceeds the bound")
+	})
+}
+
 // Failing links lose two prevotes of a bare quorum and their copies, and later messages take the detour of a relay.
 func TestRepeatedLinkFailureWithSlowDisksKeepsTheGapBound(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {

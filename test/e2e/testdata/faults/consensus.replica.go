@@ -135,6 +135,7 @@ func (r *Replica) handleBuilt(built execution.Built) {
 	switch machine := r.machine; {
 	case built.Outline != nil && release.Fault == "failed-turn":
 	case built.Outline != nil && release.Fault == "slow-turn":
+		r.logger.Info("injected a fault", "height", r.current.Height())
 		r.environment.RunAsync(effect.Run{Work: func() error { time.Sleep(1200 * time.Millisecond); return nil }}, func(error) {
 			if machine == r.machine && machine.Round() == built.Outline.Round && machine.Step() == 0 {
 				r.handleBuiltWithoutFault(built)
