@@ -1,11 +1,13 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"nerova.example/ledger/internal/consensus/lanes"
 	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/protocol"
@@ -22,6 +24,7 @@ const (
 type metrics struct {
 	registry                           *prometheus.Registry
 	stages                             *prometheus.HistogramVec
+	lanes                              lanes.Statistics
 	latency                            latencyRecorder
 	blocks, failedRounds, transactions prometheus.Counter
 }
@@ -92,9 +95,24 @@ func (n *Node) registerStatistics() {
 		m.registerGauge("nerova_signer_available", "1 if the remote signer answered this node's last request.", nil,
 			func() int64 { return map[bool]int64{true: 1}[client.IsAvailable()] })
 	}
+	m.registerBatches()
 	for lane := range transport.LaneCount {
 		m.registerLane(n.network.transport, transport.Lane(lane))
 	}
+}
+
+// registerBatches exports the statistics of the transaction lanes, which are zero before protocol version 6.
+func (m *metrics) registerBatches() {
+	s := &m.lanes
+	for event, counter := range map[string]*atomic.Uint64{"cut": &s.CutBatches, "pushed": &s.PushedBatches, "pulled": &s.PulledBatches, "duplicate": &s.DuplicateBatches} {
+		m.registerCounter("nerova_lane_batches_total", "Batches that this node cut, received unasked, requested, or received again.", prometheus.Labels{"event": event}, counter.Load)
+	}
+	for reason, counter := range map[string]*atomic.Uint64{"faulty": &s.FaultyOwners, "undelivered": &s.AbandonedOwners} {
+		m.registerCounter("nerova_lane_owner_failures_total", "Owners that proved faulty, or did not deliver this node's transactions.", prometheus.Labels{"reason": reason}, counter.Load)
+	}
+	m.registerCounter("nerova_lane_resent_transactions_total", "Admitted transactions that went to a lane once more.", nil, s.ResentTransactions.Load)
+	m.registerGauge("nerova_lane_backlog_transactions", "Admitted transactions that are in no batch yet, weighted by cost.", nil, s.BacklogUnits.Load)
+	m.registerGauge("nerova_lane_stored_bytes", "Size of the transactions in the batches that the node held at the last commit.", nil, s.StoredBytes.Load)
 }
 
 func (m *metrics) registerLane(source *transport.Transport, lane transport.Lane) {

@@ -100,7 +100,7 @@ func Open(options Options) (*Node, error) {
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
-		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline,
+		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline, LaneStatistics: &n.metrics.lanes,
 	})
 	if err == nil {
 		err = n.openMaintenance(key)

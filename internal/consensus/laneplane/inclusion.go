@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// Tips should reach the proposer of round 0 reportLead before its cutoff. It is held
-	// to those that arrive minReportLead before, which leaves it the time to pull what it lacks.
-	reportLead    = 600 * time.Millisecond
-	minReportLead = 250 * time.Millisecond
+	// A proposer is held to the tips that reach it pullDelay plus a long round trip before its cutoff, which leaves it the time to
+	// pull what it lacks. They are sent for reportSlack before that, or for reportLeadPercent of the interval before the cutoff.
+	pullDelay         = 80 * time.Millisecond
+	reportSlack       = 50 * time.Millisecond
+	reportLeadPercent = 60
 	// A correct proposer takes at least this node's block limit over guaranteeDivisor.
 	guaranteeDivisor = 8
 	// sampleCount transactions show which part of the overdue ones a block could have held.
@@ -54,11 +55,12 @@ func (p *Plane) reportTips(now time.Duration, conditions dissemination.SendingCo
 	if len(conditions.Cutoffs) == 0 || conditions.Cutoffs[0].Height != p.Current.Height() || conditions.Cutoffs[0].Proposer == nil {
 		return effects
 	}
-	cutoff := conditions.Cutoffs[0]
+	cutoff, pullTime := conditions.Cutoffs[0], p.current.pullTime
+	reportLead := max(pullTime+reportSlack, p.getBlockInterval()*reportLeadPercent/100)
 	switch lead := cutoff.At - cutoff.Proposer.RoundTrip()/2 - now; {
 	case cutoff.Round > 0:
 		sendTips(cutoff.Slot)
-	case report.proposer == cutoff.Proposer || (lead < minReportLead && !report.isUrgent):
+	case report.proposer == cutoff.Proposer || (lead < pullTime && !report.isUrgent):
 	case lead > reportLead:
 		effects.Add(effect.Wake{At: now + lead - reportLead})
 	case p.core.GetStatus().HasUnsettled:
@@ -104,7 +106,7 @@ func (p *Plane) sampleOverdue(header protocol.Header) effect.List {
 // time. Every validator holds them, so a majority can report an omission wherever the transactions entered the network.
 func (p *Plane) measureInclusion(block dissemination.CommittedBlock, units int) dissemination.Inclusion {
 	inclusion, report := dissemination.Inclusion{IncludedCount: units, GuaranteedCount: p.getGuaranteedUnits()}, p.current.report
-	if len(report.eligibleSamples) == 0 || report.sentAt+minReportLead > block.InclusionDeadline {
+	if len(report.eligibleSamples) == 0 || report.sentAt+p.current.pullTime > block.InclusionDeadline {
 		return inclusion
 	}
 	omitted := slices.DeleteFunc(report.eligibleSamples, func(id protocol.TransactionID) bool {

@@ -3,6 +3,7 @@
 package laneplane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +19,7 @@ import (
 
 // Plane is a dissemination.DataPlane, whose comments describe its methods.
 type Plane struct {
-	// Statistics may be replaced before the first BeginHeight.
-	Statistics *lanes.Statistics
+	statistics *lanes.Statistics
 	config     dissemination.Config
 	proposers  dissemination.Proposers
 	nonce      uint64
@@ -43,6 +43,8 @@ type heightState struct {
 	view *peers.View
 	// cutoffAt is that of this node's own block, or zero.
 	cutoffAt time.Duration
+	// pullTime is how long a proposer may need for a batch that it lacks.
+	pullTime time.Duration
 	// prefixes holds the last announcement of each plausible proposer.
 	prefixes map[*peers.Peer]wire.Prefix
 	executed executedPrefix
@@ -58,9 +60,9 @@ func newHeightState(view *peers.View) *heightState {
 	return &heightState{view: view, prefixes: map[*peers.Peer]wire.Prefix{}, rangesByBlock: map[protocol.Hash]wire.Ranges{}}
 }
 
-// New returns a Plane without transactions. nonce must be random for each process.
-func New(config dissemination.Config, proposers dissemination.Proposers, nonce uint64) *Plane {
-	return &Plane{Statistics: new(lanes.Statistics), config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
+// New returns a Plane without transactions. nonce must be random for each process, and statistics may be nil.
+func New(config dissemination.Config, proposers dissemination.Proposers, nonce uint64, statistics *lanes.Statistics) *Plane {
+	return &Plane{statistics: cmp.Or(statistics, new(lanes.Statistics)), config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
 }
 
 // signatureVerifier implements lanes.Verifier.
@@ -76,7 +78,7 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 		// A process creates another Plane after it has loaded a snapshot, and so at another height.
 		p.core = lanes.NewPlane(now, lanes.Config{
 			Key: p.config.Key, Genesis: p.config.Genesis, Nonce: uint32(p.nonce + height.Current.Height()),
-			Peers: validatorPeers{p}, Verifier: signatureVerifier{p.config.Verifier}, Statistics: p.Statistics, Logger: p.config.Logger,
+			Peers: validatorPeers{p}, Verifier: signatureVerifier{p.config.Verifier}, Statistics: p.statistics, Logger: p.config.Logger,
 		})
 	}
 	if p.next == nil || p.next.view != height.Current {
@@ -85,10 +87,18 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
 	p.blockLimit.beginHeight()
 	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
-	p.layouts = p.listLayouts()
-	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: time.Duration(height.Parent.System.Parameters.BlockIntervalMs) * time.Millisecond})
+	p.layouts, p.current.pullTime = p.listLayouts(), pullDelay
+	if farthestFirst := height.Current.OtherKeys(); len(farthestFirst) > 0 {
+		// One slow validator must not exempt every proposer.
+		p.current.pullTime += validatorPeers{p}.GetRoundTrip(farthestFirst[len(farthestFirst)/3])
+	}
+	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval()})
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	return nil
+}
+
+func (p *Plane) getBlockInterval() time.Duration {
+	return time.Duration(p.Parent.System.Parameters.BlockIntervalMs) * time.Millisecond
 }
 
 // listLayouts returns the open terms. They follow from the parent's state alone, so every validator can
@@ -143,7 +153,7 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 		commit.Ranges = block.Contents.Ranges
 	}
 	effects := p.core.FinishHeight(now, commit)
-	p.next.report.isUrgent = len(p.core.ListOverdue(block.InclusionDeadline-minReportLead)) > 0
+	p.next.report.isUrgent = len(p.core.ListOverdue(block.InclusionDeadline-p.current.pullTime)) > 0
 	return inclusion, effects
 }
 

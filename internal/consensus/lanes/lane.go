@@ -23,9 +23,10 @@ type heldBatch struct {
 	// isRequired means that a proposal waits for the verification.
 	isRequired bool
 	// rank orders the verifier's queue.
-	rank         int
-	wasRequested bool
-	arrivedAt    time.Duration
+	rank int
+	// wasScarce means that it was requested, and that a holder lacked it too.
+	wasRequested, wasScarce bool
+	arrivedAt               time.Duration
 	// awaitedRelays is set at the owner, and holds the relays that have not acknowledged the batch.
 	awaitedRelays []protocol.PublicKey
 	// expiresAt is the count of commits at which the batch is dropped, or zero while it may be proposed.

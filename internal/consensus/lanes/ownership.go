@@ -30,26 +30,28 @@ type ownership struct {
 	isFaulty bool
 	// evidence holds the batches that show that to any validator, until this node has published them.
 	evidence []*heldBatch
-	// This node had to request requestedCount of the last committedCount committed batches.
-	requestedCount, committedCount int
+	// This node had to request requestedCount of the last committedCount committed batches, and a holder lacked scarceCount too.
+	committedCount, requestedCount, scarceCount int
 }
 
 func (o *ownership) getKey() protocol.PublicKey { return o.layout.getKey(o.index) }
 
 func (o *ownership) getRegion() int { return o.layout.regionOf[o.index] }
 
-// recordDelivery takes a committed batch.
-func (o *ownership) recordDelivery(wasRequested bool) {
+func (o *ownership) recordDelivery(committed *heldBatch) {
 	if o.committedCount == 2*withholdingSampleCount {
-		o.requestedCount, o.committedCount = o.requestedCount/2, withholdingSampleCount
+		o.committedCount, o.requestedCount, o.scarceCount = withholdingSampleCount, o.requestedCount/2, o.scarceCount/2
 	}
-	if o.committedCount++; wasRequested {
+	if o.committedCount++; committed.wasRequested {
 		o.requestedCount++
+	}
+	if committed.wasScarce {
+		o.scarceCount++
 	}
 }
 
-// isWithheld reports that the owner may send only to proposers, by a threshold that a third of the relays cannot
-// reach. This node's own link can cause that too, so it still stores and relays the lanes, but does not use them.
+// isWithheld reports that the owner may send only to proposers, and not that this node's own relays fail. Congestion
+// can cause that too, so this node still stores and relays the lanes, but does not use them.
 func (o *ownership) isWithheld() bool {
-	return o.committedCount >= withholdingSampleCount/2 && 4*o.requestedCount > 3*o.committedCount
+	return o.committedCount >= withholdingSampleCount/2 && 4*o.requestedCount > 3*o.committedCount && 8*o.scarceCount >= o.committedCount
 }

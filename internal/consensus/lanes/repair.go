@@ -17,16 +17,18 @@ const (
 	minRepairDelay = 60 * time.Millisecond
 	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
 	maxRepairDelay = time.Second
+	// maxDemandedDelay replaces it for a batch that a proposal names, so that duplicates cannot fail a round.
+	maxDemandedDelay = 250 * time.Millisecond
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
-	maxLaneRequests = 16
+	maxLaneRequests = 48
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
 	maxScanLength = 64
 	// Beyond maxGaps, a range records only the gap at which its walk has stopped.
 	maxGaps = 1024
 	// retryDelay follows a refusal, once for each earlier attempt.
 	retryDelay = 10 * time.Millisecond
-	// replyTimeout is added to two round trips and the repair delay.
-	replyTimeout = 100 * time.Millisecond
+	// replyTimeout is added to a round trip and the repair delay.
+	replyTimeout = 60 * time.Millisecond
 	// silenceDuration is how long a holder that did not answer is asked only as a last resort.
 	silenceDuration = 30 * time.Second
 	// replyPeriod is the period of the budgets for replies.
@@ -41,8 +43,9 @@ type gap struct {
 	// demand is the proposal that names the batch, or nil.
 	demand *demand
 	// reporter, unless it is zero, has reported a tip beyond the batch.
-	reporter     protocol.PublicKey
-	attemptCount int
+	reporter protocol.PublicKey
+	// A holder has answered refusalCount of attemptCount requests with wire.BatchUnavailable.
+	attemptCount, refusalCount int
 	// holder has the unanswered request if isAwaited.
 	holder    protocol.PublicKey
 	isAwaited bool
@@ -72,6 +75,13 @@ func (r *repairer) findGap(position wire.Position, hash protocol.Hash) *gap {
 
 func (g *gap) isDemanded() bool { return g.demand != nil && !g.demand.isDropped }
 
+func (r *repairer) getDelay(missing *gap) time.Duration {
+	if missing.isDemanded() {
+		return min(r.delay, maxDemandedDelay)
+	}
+	return r.delay
+}
+
 func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
 
 // openGap returns the gap of request. A new one is due after the delay, which the caller must schedule.
@@ -89,6 +99,9 @@ func (r *repairer) addDemandedGap(now time.Duration, held *lane, request wire.Ba
 	missing := r.openGap(now, held, request)
 	if !missing.isDemanded() || missing.demand.source.IsCopy {
 		missing.demand = requiredBy
+	}
+	if !missing.isAwaited {
+		missing.dueAt = min(missing.dueAt, now+r.getDelay(missing))
 	}
 	return r.timer.schedule(missing.dueAt)
 }
@@ -169,7 +182,7 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 			}
 			awaitedCounts[missing.lane]++
 			missing.holder, missing.isAwaited = r.chooseHolder(now, missing), true
-			missing.dueAt = now + 2*r.store.config.Peers.GetRoundTrip(missing.holder) + r.delay + replyTimeout
+			missing.dueAt = now + r.store.config.Peers.GetRoundTrip(missing.holder) + r.getDelay(missing) + replyTimeout
 			missing.attemptCount++
 			effects.Send(missing.BatchRequest, missing.holder)
 		}
@@ -178,10 +191,10 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 	return effects
 }
 
-// chooseHolder cycles through the nearest other region, the own one, the validator that must have the batch,
-// and a further region. The first gap usually means a failed relay, so this node's neighbors lack the batch too.
+// chooseHolder cycles through the nearest other region, the validator that must have the batch, the own region, the
+// owner and a further region. The first gap usually means a failed relay, so this node's neighbors lack the batch too.
 func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.PublicKey {
-	const cycleLength = 4
+	const cycleLength = 5
 	layout, peers := missing.lane.ownership.layout, r.store.config.Peers
 	source := cmp.Or(missing.reporter, missing.lane.ownership.getKey())
 	if missing.isDemanded() {
@@ -201,12 +214,16 @@ func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.Public
 	}
 	slices.SortStableFunc(others, func(a, b protocol.PublicKey) int { return cmp.Compare(peers.GetRoundTrip(a), peers.GetRoundTrip(b)) })
 	candidates := slices.Insert(others, min(1, len(others)), own...)
-	isSourceUsable := source != r.store.self && peers.IsLive(source) && now >= r.silentUntil[source]
-	switch step := missing.attemptCount % cycleLength; {
-	case len(candidates) == 0 || (step == 2 && isSourceUsable):
+	isUsable := func(key protocol.PublicKey) bool {
+		return key != r.store.self && peers.IsLive(key) && now >= r.silentUntil[key]
+	}
+	switch step, owner := missing.attemptCount%cycleLength, missing.lane.ownership.getKey(); {
+	case len(candidates) == 0 || (step == 1 && (isUsable(source) || (missing.isDemanded() && source != r.store.self))):
 		return source
-	case step < 2:
-		return candidates[step%len(candidates)]
+	case step == 3 && isUsable(owner):
+		return owner
+	case step < 3:
+		return candidates[min(step, 1)%len(candidates)]
 	default:
 		return candidates[(step+missing.attemptCount/cycleLength)%len(candidates)]
 	}
@@ -234,6 +251,7 @@ func (r *repairer) findHolder(now time.Duration, layout *Layout, candidates regi
 func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKey, position wire.Position) (effects effect.List) {
 	for _, missing := range r.gaps {
 		if missing.Position == position && missing.isAwaited && missing.holder == sender {
+			missing.refusalCount++
 			missing.isAwaited, missing.dueAt = false, now+min(maxRepairDelay, time.Duration(missing.attemptCount-1)*retryDelay)
 			effects.Add(r.timer.schedule(missing.dueAt)...)
 		}

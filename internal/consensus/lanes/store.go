@@ -175,7 +175,7 @@ func (s *store) settleRange(now time.Duration, held *lane, named wire.Range) {
 	}
 	for sequence := named.Sequence - uint32(named.Count) + 1; sequence <= named.Sequence; sequence++ {
 		if batch := held.bySequence[sequence]; batch != nil && now >= s.resumedAt+resumptionDuration {
-			held.ownership.recordDelivery(batch.wasRequested)
+			held.ownership.recordDelivery(batch)
 		}
 	}
 	held.settleBatches(named.Sequence, s.computeExpiry())

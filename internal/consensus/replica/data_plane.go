@@ -23,7 +23,7 @@ func (r *Replica) selectPlane(rulesConfig rules.Config) {
 	_, hasLanes := r.plane.(*laneplane.Plane)
 	switch {
 	case rulesConfig.HasLanes && !hasLanes:
-		r.plane = laneplane.New(r.getDisseminationConfig(), r.pacemaker, r.config.Nonce)
+		r.plane = laneplane.New(r.getDisseminationConfig(), r.pacemaker, r.config.Nonce, r.config.LaneStatistics)
 	case r.plane == nil:
 		r.plane = segments.NewPlane(segments.Config{
 			Config: r.getDisseminationConfig(), Schedule: r.pacemaker, Assembler: r.assembler, ServeSegment: r.server.ServeSegment,

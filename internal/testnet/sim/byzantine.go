@@ -52,6 +52,9 @@ func (p *process) getAttackStream() random { return p.getStream("attack") }
 func (p *process) isMisbehaving() bool { return p.host.isByzantine && p.simulation.isFaultPhase() }
 
 func (s *simulation) sendAsByzantine(p *process, message wire.Message, recipients []protocol.PublicKey) {
+	if outline, isOutline := message.(wire.Outline); isOutline {
+		p.outlinedHeight = outline.Height
+	}
 	if vote, isVote := extractVote(message); isVote && s.plan.hasTwins {
 		// In each round, every peer receives from exactly one of two twins.
 		recipients = slices.DeleteFunc(slices.Clone(recipients), func(key protocol.PublicKey) bool {
