@@ -27,7 +27,8 @@ releases: build ## Build bin/nerova, bin/nerova-1 to -5 and -5-pinned from relea
 
 .PHONY: faulty-builds
 faulty-builds: build ## Build validators that misuse their turns, for test networks
-	CGO_ENABLED=0 go run ./test/e2e/faultybuild bin failed-turn slow-turn empty-turn expired-flood withheld-bundles slow-bundles junk-bundles
+	CGO_ENABLED=0 go run ./test/e2e/faultybuild bin failed-turn slow-turn empty-turn expired-flood withheld-bundles slow-bundles junk-bundles \
+		equivocating-owner censoring-owner junk-owner selective-owner withholding-relay
 
 .PHONY: install
 install: ## Install the latest release in GOBIN

@@ -43,6 +43,13 @@ const (
 	faultWithheldBundles = "withheld-bundles"
 	faultSlowBundles     = "slow-bundles"
 	faultJunkBundles     = "junk-bundles"
+	// These misuse the lanes. faultEquivocatingOwner signs two versions of each batch, faultCensoringOwner ignores the
+	// transactions of other nodes, faultJunkOwner fills its window with expired ones, and faultSelectiveOwner sends only to proposers.
+	faultEquivocatingOwner = "equivocating-owner"
+	faultCensoringOwner    = "censoring-owner"
+	faultJunkOwner         = "junk-owner"
+	faultSelectiveOwner    = "selective-owner"
+	faultWithholdingRelay  = "withholding-relay"
 	// faultClockAhead and faultClockBehind have a clock error of four hours.
 	faultClockAhead  = "clock-ahead"
 	faultClockBehind = "clock-behind"
@@ -59,6 +66,7 @@ const (
 var faults = []string{
 	faultWrongResult, faultInflation, faultWrongRoot, faultWrongLatestVersion, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
 	faultFailedTurn, faultSlowTurn, faultEmptyTurn, faultExpiredFlood, faultCorrectBundles, faultWithheldBundles, faultSlowBundles, faultJunkBundles,
+	faultEquivocatingOwner, faultCensoringOwner, faultJunkOwner, faultSelectiveOwner, faultWithholdingRelay,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 
