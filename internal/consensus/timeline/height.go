@@ -18,10 +18,10 @@ const (
 	validatorSize = 512
 )
 
-// workStages are the observed stages that occupy a core or the disk, and the waits for missing batches.
+// workStages are the observed stages that occupy a core or the disk.
 var workStages = [...]effect.Stage{
 	effect.StageSignatures, effect.StagePrefetch, effect.StageEarlyExecution, effect.StageExecution, effect.StageHashing,
-	effect.StageVoteSync, effect.StageBlockSync, effect.StageBatchCutting, effect.StageBatchRepair,
+	effect.StageVoteSync, effect.StageBlockSync, effect.StageBatchCutting,
 }
 
 type heightRecord struct {
