@@ -69,6 +69,7 @@ type lane struct {
 	isSettledStale bool
 	// settledAt is the commit count of the last block that named the lane.
 	settledAt uint64
+	transit   transitMeter
 }
 
 func newLane(id wire.LaneID, owned *ownership) *lane {

@@ -126,6 +126,9 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 	}
 	o.backlog.hasCommitSinceFault = o.backlog.hasCommitSinceFault || len(block.Transactions) > 0
 	maxCommits := minCommitCount + o.store.window.countBlocks(commitTimeout)
+	if o.store.queueing > neutralDelay {
+		maxCommits *= 2
+	}
 	for _, used := range o.routes {
 		used.entries = slices.DeleteFunc(used.entries, func(sent *entry) bool { return o.dropIfDone(sent, block.TimeMs) })
 		// An exclusion is the proposer's doing, or a client's, and so does not count against the owner.

@@ -165,7 +165,7 @@ func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, ori
 	config := o.store.config
 	header := wire.BatchHeader{
 		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), FillsWindow: units >= o.countFreeUnits(),
-		Relays: o.lane.ownership.layout.chooseRelays(o.lane.id.Owner, o.sequence+1, config.Peers),
+		CutAtMs: uint32(startedAt.Milliseconds()), Relays: o.lane.ownership.layout.chooseRelays(o.lane.id.Owner, o.sequence+1, config.Peers),
 	}
 	transactions, hints := list.Unzip()
 	var invalidIndexes []int

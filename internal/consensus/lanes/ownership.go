@@ -18,7 +18,9 @@ type ownershipID struct {
 // ownership is what the lanes of one validator in one term have in common. A correct validator has one for each process.
 type ownership struct {
 	ownershipID
-	layout    *Layout
+	layout *Layout
+	// newest is the last of its laneCount admitted lanes.
+	newest    *lane
 	laneCount int
 	// unsettledUnits is the sum over its lanes, which share one window.
 	unsettledUnits int

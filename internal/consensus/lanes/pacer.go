@@ -2,7 +2,6 @@ package lanes
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -11,10 +10,10 @@ const (
 	// the committed rate. It falls by one for each pacingDelay for which batches are queued.
 	pacingGain  = 1.5
 	pacingDelay = 150 * time.Millisecond
+	// neutralDelay gives a gain of 1, and so is the queueing under overload.
+	neutralDelay = pacingDelay / 2
 	// minPacingGain keeps batches, and so acknowledgements, coming however long the queues are.
 	minPacingGain = 0.25
-	// delaySampleCount covers three batches in five regions.
-	delaySampleCount = 15
 	// While transactions wait and batches are queued for less than boostDelay, the rate and the window double every
 	// boostPeriod, up to maxBoost times. The committed rate follows a step in load only by a factor of 1.2 a second.
 	boostDelay  = 30 * time.Millisecond
@@ -25,25 +24,20 @@ const (
 // pacer spaces an owner's batches, so that excess load waits at the origins and not in the links.
 // There a queue would delay proposals and cause needless repairs. The window alone permits one of over a second.
 type pacer struct {
-	// delays holds the latest queueing delays of acknowledged batches, oldest first.
-	delays []time.Duration
+	// delayFilter takes the acknowledgements.
+	delayFilter
 	// nextAt is the earliest time of the next batch, and cutAt that of the last.
 	nextAt, cutAt time.Duration
 	// boostExponent is the binary logarithm of the boost.
 	boostExponent float64
 }
 
-func (p *pacer) recordDelay(delay time.Duration) {
-	p.delays = append(p.delays[max(0, len(p.delays)+1-delaySampleCount):], max(0, delay))
-}
-
-// getDelay returns the median, which a minority of slow or lying relays cannot raise.
 func (p *pacer) getDelay() time.Duration {
-	// A new owner knows nothing of the queues, and its predecessor is still sending. This delay gives a gain of 1.
+	// A new owner knows nothing of the queues, and its predecessor is still sending.
 	if len(p.delays) == 0 {
-		return pacingDelay / 2
+		return neutralDelay
 	}
-	return slices.Sorted(slices.Values(p.delays))[(len(p.delays)-1)/2]
+	return p.median
 }
 
 func (p *pacer) getBoost() float64 { return math.Exp2(p.boostExponent) }

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -12,7 +13,7 @@ import (
 // handleBatch stores a batch that fits the window of an active lane, or that a proposal requires.
 func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch wire.Batch) (effects effect.List) {
 	owned, held := p.store.openOwnership(batch.Lane.Term, batch.Lane.Owner), newHeldBatch(now, batch, p.config.Genesis)
-	if owned == nil || held.units > maxMessageUnits || p.isDuplicate(held) {
+	if owned == nil || held.units > maxMessageUnits || p.isDuplicate(now, sender, held) {
 		return nil
 	}
 	filled := p.repairer.findGap(batch.Position, held.hash)
@@ -36,7 +37,8 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	case !owned.isFaulty && p.store.admitLane(target) && p.store.hasCapacity(target, held):
 		effects = p.appendBatch(now, target, held)
 		if sender == owned.getKey() {
-			effects.Send(wire.BatchAcknowledgement{Position: batch.Position, BacklogMs: computeBacklogMs(now, target)}, sender)
+			backlogMs := min(math.MaxUint16, max(computeBacklog(now, target), p.store.queueing).Milliseconds())
+			effects.Send(wire.BatchAcknowledgement{Position: batch.Position, BacklogMs: uint16(backlogMs)}, sender)
 		}
 	case isRequired:
 		p.collector.excessSizes[filled.demand.source] += held.size
@@ -52,13 +54,14 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 		effects.Add(effect.Observe{Stage: effect.StageBatchRepair, Duration: now - filled.openedAt})
 	} else {
 		p.config.Statistics.PushedBatches.Add(1)
+		p.store.recordTransit(now, target, held, sender)
 	}
 	effects.Add(p.collector.handleBatch(now, held)...)
 	return append(effects, p.verifier.advance(now)...)
 }
 
 // isDuplicate also tells the repairer of a request that was needless.
-func (p *Plane) isDuplicate(held *heldBatch) bool {
+func (p *Plane) isDuplicate(now time.Duration, sender protocol.PublicKey, held *heldBatch) bool {
 	target := p.store.laneByID[held.Lane]
 	if target == nil || target.byHash[held.hash] == nil {
 		return false
@@ -67,6 +70,7 @@ func (p *Plane) isDuplicate(held *heldBatch) bool {
 	if first := target.byHash[held.hash]; first.wasRequested {
 		first.wasRequested = false
 		p.repairer.recordDuplicate()
+		p.store.recordTransit(now, target, held, sender)
 	}
 	return true
 }

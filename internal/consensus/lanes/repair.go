@@ -16,9 +16,14 @@ const (
 	// minRepairDelay is the least time for which a batch is missing before it is requested.
 	minRepairDelay = 60 * time.Millisecond
 	// maxRepairDelay bounds the delay that duplicates can cause, including those of a faulty peer.
-	maxRepairDelay = time.Second
-	// maxDemandedDelay replaces it for a batch that a proposal names, so that duplicates cannot fail a round.
-	maxDemandedDelay = 250 * time.Millisecond
+	maxRepairDelay = 250 * time.Millisecond
+	// A batch may also be on its way for queueingFactor times the median queueing, up to maxQueueingDelay.
+	// On a full link, a request would only add a copy behind it.
+	queueingFactor   = 8
+	maxQueueingDelay = 1500 * time.Millisecond
+	// Each unanswered request doubles the timeout of the next, maxBackoffCount times at most. maxRetryDelay follows refusals.
+	maxBackoffCount = 2
+	maxRetryDelay   = time.Second
 	// maxLaneRequests bounds the unanswered requests for one lane, so that a lane of gaps starves no other.
 	maxLaneRequests = 48
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
@@ -56,7 +61,7 @@ type repairer struct {
 	store *store
 	gaps  []*gap
 	timer timer
-	// delay is how long a batch is missing before it is requested.
+	// delay follows the duplicates.
 	delay time.Duration
 	// replied counts the units of all recent replies, and repliedTo those to each validator.
 	replied     meter
@@ -75,11 +80,9 @@ func (r *repairer) findGap(position wire.Position, hash protocol.Hash) *gap {
 
 func (g *gap) isDemanded() bool { return g.demand != nil && !g.demand.isDropped }
 
-func (r *repairer) getDelay(missing *gap) time.Duration {
-	if missing.isDemanded() {
-		return min(r.delay, maxDemandedDelay)
-	}
-	return r.delay
+// getDelay returns how long a batch is missing before it is requested. Queueing that only stems from the copies of one batch does not count.
+func (r *repairer) getDelay() time.Duration {
+	return max(r.delay, min(queueingFactor*(r.store.queueing-boostDelay), maxQueueingDelay))
 }
 
 func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
@@ -88,7 +91,7 @@ func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
 func (r *repairer) openGap(now time.Duration, held *lane, request wire.BatchRequest) *gap {
 	missing := r.findGap(request.Position, request.Hash)
 	if missing == nil {
-		missing = &gap{BatchRequest: request, lane: held, openedAt: now, dueAt: now + r.delay}
+		missing = &gap{BatchRequest: request, lane: held, openedAt: now, dueAt: now + r.getDelay()}
 		r.gaps = append(r.gaps, missing)
 	}
 	missing.Hash = cmp.Or(missing.Hash, request.Hash)
@@ -99,9 +102,6 @@ func (r *repairer) addDemandedGap(now time.Duration, held *lane, request wire.Ba
 	missing := r.openGap(now, held, request)
 	if !missing.isDemanded() || missing.demand.source.IsCopy {
 		missing.demand = requiredBy
-	}
-	if !missing.isAwaited {
-		missing.dueAt = min(missing.dueAt, now+r.getDelay(missing))
 	}
 	return r.timer.schedule(missing.dueAt)
 }
@@ -173,6 +173,9 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 		}
 	}
 	for _, missing := range r.gaps {
+		if missing.attemptCount == 0 {
+			missing.dueAt = max(missing.dueAt, missing.openedAt+r.getDelay())
+		}
 		if now >= missing.dueAt {
 			if missing.isAwaited {
 				r.silentUntil[missing.holder], missing.isAwaited = now+silenceDuration, false
@@ -182,7 +185,7 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 			}
 			awaitedCounts[missing.lane]++
 			missing.holder, missing.isAwaited = r.chooseHolder(now, missing), true
-			missing.dueAt = now + r.store.config.Peers.GetRoundTrip(missing.holder) + r.getDelay(missing) + replyTimeout
+			missing.dueAt = now + r.store.config.Peers.GetRoundTrip(missing.holder) + (r.getDelay()+replyTimeout)<<min(missing.attemptCount-missing.refusalCount, maxBackoffCount)
 			missing.attemptCount++
 			effects.Send(missing.BatchRequest, missing.holder)
 		}
@@ -252,7 +255,7 @@ func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKe
 	for _, missing := range r.gaps {
 		if missing.Position == position && missing.isAwaited && missing.holder == sender {
 			missing.refusalCount++
-			missing.isAwaited, missing.dueAt = false, now+min(maxRepairDelay, time.Duration(missing.attemptCount-1)*retryDelay)
+			missing.isAwaited, missing.dueAt = false, now+min(maxRetryDelay, time.Duration(missing.attemptCount-1)*retryDelay)
 			effects.Add(r.timer.schedule(missing.dueAt)...)
 		}
 	}
@@ -269,7 +272,7 @@ func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, re
 	if r.repliedTo[sender] == nil {
 		r.repliedTo[sender] = new(meter)
 	}
-	batch, repliedTo, budget := held.findBatch(request), r.repliedTo[sender], r.store.window.rate*replyPeriod.Seconds()
+	batch, repliedTo, budget := held.findBatch(request), r.repliedTo[sender], r.store.window.sendRate*replyPeriod.Seconds()
 	r.replied.add(now, replyPeriod, 0)
 	repliedTo.add(now, replyPeriod, 0)
 	if batch == nil || r.replied.sum >= budget || repliedTo.sum >= budget/2 {

@@ -12,9 +12,11 @@ import (
 
 const (
 	// An origin may have as many units waiting at an owner as that region echoed within
-	// creditPeriod, and at least an equal share of two windows. Its excess goes to the other lanes.
+	// creditPeriod, and at least an equal share of half a window. Its excess goes to the other lanes.
+	// That share rises to burstCredit as far as all origins together stay within two windows.
 	creditPeriod = 300 * time.Millisecond
 	minCredit    = 16
+	burstCredit  = 48
 	// spillDelay is the queueing at an owner from which on an origin prefers other lanes.
 	spillDelay = 60 * time.Millisecond
 	// echoTimeout plus a round trip is how long an origin waits to see its transactions in a batch.
@@ -145,7 +147,7 @@ func (o *origin) checkRoutes(now time.Duration) {
 
 // computeEchoTimeout grows while all lanes are slow, because sending again would then only add to their load.
 func (o *origin) computeEchoTimeout(owned *ownership) time.Duration {
-	return max(echoTimeout+o.store.config.Peers.GetRoundTrip(owned.getKey()), min(maxWait, 3*o.echoDelay))
+	return max(echoTimeout+o.store.config.Peers.GetRoundTrip(owned.getKey()), min(maxWait, 3*o.echoDelay)) + min(queueingFactor*max(0, o.store.queueing-boostDelay), maxWait)
 }
 
 func (o *origin) isUsable(owned *ownership) bool {
@@ -222,8 +224,8 @@ func (o *origin) flush(now time.Duration) (effects effect.List) {
 func (o *origin) forwardEntries(now time.Duration, used *route, queues ...int) (effects effect.List) {
 	owned, echoed := used.ownership, &o.echoedByRegion[used.ownership.getRegion()]
 	echoed.add(now, creditPeriod, 0)
-	share := min(2*o.store.window.getSendLimit(owned.layout, 1)/owned.layout.validators.Len(), maxBatchUnits)
-	credit := max(minCredit, share, int(echoed.sum))
+	share := o.store.window.getSendLimit(owned.layout, 1) / owned.layout.validators.Len()
+	credit := max(minCredit, min(share/2, maxBatchUnits), min(2*share, burstCredit), int(echoed.sum))
 	for {
 		list := o.takeEntries(now, used, min(maxBatchUnits, credit-used.unechoedUnits), queues)
 		if len(list) == 0 {

@@ -38,6 +38,8 @@ type store struct {
 	commitCount   uint64
 	// flushDeadline is when a batch must be cut to reach the next proposer by its cutoff.
 	flushDeadline time.Duration
+	// queueing is the last result of measureQueueing.
+	queueing time.Duration
 	// resumedAt is when this node last missed batches for reasons of its own.
 	resumedAt time.Duration
 }
@@ -90,7 +92,7 @@ func (s *store) openLane(id wire.LaneID) *lane {
 // admitLane reports whether held may store batches in its owner's window. Only the owner's signature may cause a call.
 func (*store) admitLane(held *lane) bool {
 	if !held.isAdmitted && held.ownership.laneCount < maxLanesPerOwner {
-		held.isAdmitted = true
+		held.isAdmitted, held.ownership.newest = true, held
 		held.ownership.laneCount++
 	}
 	return held.isAdmitted
@@ -109,6 +111,21 @@ func (s *store) hasCapacity(held *lane, added *heldBatch) bool {
 		limit += limit / 2
 	}
 	return held.isInSpan(added.Sequence) && held.ownership.unsettledUnits+added.units <= limit
+}
+
+// recordTransit takes a batch of held that came unasked from sender.
+func (s *store) recordTransit(now time.Duration, held *lane, batch *heldBatch, sender protocol.PublicKey) {
+	owned, detour := held.ownership, time.Duration(0)
+	if sender != owned.getKey() {
+		// Any other sender could raise the median with copies.
+		if index, _ := owned.layout.validators.FindIndex(sender); !slices.Contains(batch.Relays, uint16(index)) {
+			return
+		}
+		detour = s.config.Peers.GetRoundTrip(sender)
+	}
+	held.transit.recordBatch(now, batch.CutAtMs, detour)
+	s.queueing = s.measureQueueing(now)
+	s.window.recordQueueing(s.queueing)
 }
 
 func (s *store) computeExpiry() uint64 {
@@ -150,7 +167,7 @@ func (s *store) relayBatch(layout *Layout, held *heldBatch, priority sendqueue.P
 }
 
 func (s *store) finishHeight(now time.Duration, block Commit) {
-	s.commitCount++
+	s.commitCount, s.queueing = s.commitCount+1, s.measureQueueing(now)
 	for _, named := range block.Ranges {
 		if held := s.openLane(named.Lane); held != nil {
 			s.settleRange(now, held, named)

@@ -2,7 +2,6 @@ package lanes
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -53,11 +52,11 @@ func (v *verifier) requireBatch(owned *ownership, held *heldBatch) {
 	held.isRequired, v.dueAt = true, 0
 }
 
-// computeBacklogMs returns how much longer than verificationDelay the first unverified batch of held has waited.
-func computeBacklogMs(now time.Duration, held *lane) uint16 {
+// computeBacklog returns how much longer than verificationDelay the first unverified batch of held has waited.
+func computeBacklog(now time.Duration, held *lane) time.Duration {
 	for held.verified = max(held.verified, held.settled); held.verified < held.highest; held.verified++ {
 		if next := held.bySequence[held.verified+1]; next != nil && !next.isVerified {
-			return uint16(min(math.MaxUint16, max(0, now-next.arrivedAt-verificationDelay).Milliseconds()))
+			return max(0, now-next.arrivedAt-verificationDelay)
 		}
 	}
 	return 0

@@ -11,6 +11,10 @@ const (
 	// The windows hold what commits within the block interval plus windowSlack, at no less than minRate units a second.
 	windowSlack = 700 * time.Millisecond
 	minRate     = 15_000
+	// While batches are queued, owners assume no more than the committed rate, but at least minRate over maxFloorDivisor.
+	// Without queueing, that floor grows by floorGrowth a second.
+	maxFloorDivisor = 5
+	floorGrowth     = 0.25
 	// ratePeriodMs is the least block time over which the committed rate is measured.
 	ratePeriodMs = 2000
 	// maxMessageUnits bounds a batch or a forward. It holds the largest transaction beside maxBatchUnits.
@@ -36,10 +40,13 @@ type window struct {
 	blocks []committedBlock
 	// rate is in units a second, and at least minRate. peakRate is the highest one, which halves in about two seconds.
 	rate, minRate, peakRate float64
+	// sendRate is the committed rate, and at least floor. wasCongested means that batches have been queued since the last block.
+	sendRate, floor float64
+	wasCongested    bool
 }
 
 func newWindow(minRate float64) window {
-	return window{blockLimit: protocol.MaxBlockTransactions, rate: minRate, minRate: minRate, peakRate: minRate}
+	return window{blockLimit: protocol.MaxBlockTransactions, rate: minRate, minRate: minRate, peakRate: minRate, sendRate: minRate, floor: minRate}
 }
 
 func (w *window) recordBlock(timeMs uint64, units int) {
@@ -56,8 +63,18 @@ func (w *window) recordBlock(timeMs uint64, units int) {
 	for _, block := range w.blocks[1:] {
 		unitSum += block.units
 	}
-	w.rate = max(w.minRate, 1000*float64(unitSum)/float64(max(ratePeriodMs, timeMs-w.blocks[0].timeMs)))
+	committedRate := 1000 * float64(unitSum) / float64(max(ratePeriodMs, timeMs-w.blocks[0].timeMs))
+	if w.wasCongested {
+		w.floor = max(min(w.floor, committedRate), w.minRate/maxFloorDivisor)
+	} else {
+		w.floor = min(w.floor*(1+floorGrowth*float64(min(elapsedMs, 1000))/1000), w.minRate)
+	}
+	w.rate, w.sendRate, w.wasCongested = max(w.minRate, committedRate), max(w.floor, committedRate), false
 	w.peakRate = max(w.rate, w.peakRate*(1-float64(min(elapsedMs, 1000))/4000))
+}
+
+func (w *window) recordQueueing(delay time.Duration) {
+	w.wasCongested = w.wasCongested || delay > neutralDelay
 }
 
 func (w *window) getDuration() time.Duration { return w.blockInterval + windowSlack }
@@ -73,13 +90,13 @@ func (w *window) getHeadTimeMs() uint64 {
 // getLaneRate returns one lane's share of the committed rate times boost, in units a second. At pacingGain times that, no
 // window fills before the cutoff, so an origin's flood cannot keep the later transactions of the others out of a block.
 func (w *window) getLaneRate(layout *Layout, boost float64) float64 {
-	return min(boost*w.rate, float64(w.blockLimit)/w.blockInterval.Seconds()/pacingGain) / float64(len(layout.regions))
+	return min(boost*w.sendRate, float64(w.blockLimit)/w.blockInterval.Seconds()/pacingGain) / float64(len(layout.regions))
 }
 
 // getSendLimit returns the unsettled units from which on an owner with boost cuts no batch. All lanes together
 // hold little more than a block can take, so that a batch commits soon and the excess waits at the origins.
 func (w *window) getSendLimit(layout *Layout, boost float64) int {
-	return max(minBatchUnits, int(min(boost*w.rate*w.getDuration().Seconds(), 1.25*float64(w.blockLimit)))/len(layout.regions))
+	return max(minBatchUnits, int(min(boost*w.sendRate*w.getDuration().Seconds(), 1.75*float64(w.blockLimit)))/len(layout.regions))
 }
 
 // getReceiveLimit returns the unsettled units that a validator stores for an owner. It exceeds

@@ -119,6 +119,8 @@ type BatchHeader struct {
 	Previous protocol.Hash
 	// Settled is the last sequence that the owner has seen in a committed block.
 	Settled uint32
+	// CutAtMs is the owner's monotonic time modulo 2³², from which recipients measure the queueing on the way.
+	CutAtMs uint32
 	// FillsWindow means that the owner cuts no further batch until a block commits.
 	FillsWindow bool
 	// Relays holds a validator index for each relay group.
@@ -130,6 +132,7 @@ func (h BatchHeader) EncodeTo(w *codec.Writer) {
 	h.Position.EncodeTo(w)
 	h.Previous.EncodeTo(w)
 	w.Uint32(h.Settled)
+	w.Uint32(h.CutAtMs)
 	w.Bool(h.FillsWindow)
 	w.Uint32(uint32(len(h.Relays)))
 	for _, relay := range h.Relays {
@@ -179,7 +182,7 @@ func (m Batch) EncodeTo(w *codec.Writer) {
 
 func readBatch(r *codec.Reader) Message {
 	header := BatchHeader{
-		Position: readPosition(r), Previous: protocol.ReadHash(r), Settled: r.Uint32(), FillsWindow: r.Bool(),
+		Position: readPosition(r), Previous: protocol.ReadHash(r), Settled: r.Uint32(), CutAtMs: r.Uint32(), FillsWindow: r.Bool(),
 		Relays: codec.ReadList(r, maxBatchRelayCount, 2, (*codec.Reader).Uint16),
 	}
 	if header.Settled >= header.Sequence {
@@ -242,7 +245,7 @@ func readBatchUnavailable(r *codec.Reader) Message { return BatchUnavailable{rea
 // with the relay's copies, so that its delay includes theirs.
 type BatchAcknowledgement struct {
 	Position
-	// BacklogMs is how far the relay's verification lags, so that owners also slow down for busy processors.
+	// BacklogMs is how long batches are queued before they reach the relay, or before it verifies them, whichever is longer.
 	BacklogMs uint16
 }
 

@@ -38,6 +38,7 @@ var edits = []edit{
 	scaleConstant("consensus/laneplane", "initialBlockUnits", "/"),
 	scaleConstant("consensus/laneplane", "minPrefixUnits", "/"),
 	{"internal/consensus/lanes", `minCredit += 16`, "minCredit = 1"},
+	scaleConstant("consensus/lanes", "burstCredit", "/"),
 	scaleConstant("network/broadcast", "MaxSegmentSize", "/"),
 	scaleConstant("network/broadcast", "minBalancedBytesPerRelay", "/"),
 	scaleConstant("synchronization/catchup", "maxWindowSize", "/"),
