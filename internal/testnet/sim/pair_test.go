@@ -77,7 +77,7 @@ func requireHealthyPair(t *seededTest, s *simulation, shared *pair) {
 func countRoleChanges(s *simulation) int { return s.result.Counters["branch/standby_role_changed"] }
 
 func TestPromotionOfEveryValidatorMissesNoVoteAndRefusesNoClient(t *testing.T) {
-	runOnSeeds(t, useSegments(func(t *seededTest) {
+	runOnSeeds(t, func(t *seededTest) {
 		s := newPairScenario(t, 4, nil)
 		startHeight := s.ledger.header.Height
 		s.observeBlock = func(round uint32) { require.Zero(t, round, "round of height %d", s.ledger.header.Height) }
@@ -100,7 +100,7 @@ func TestPromotionOfEveryValidatorMissesNoVoteAndRefusesNoClient(t *testing.T) {
 			require.Zero(t, countMissedHeights(s, primary, startHeight), "%s", primary)
 		}
 		require.Empty(t, s.workload.pending)
-	}))
+	})
 }
 
 func TestStandbyTakesOverOnce(t *testing.T) {

@@ -100,12 +100,12 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 			}
 		},
 	} {
-		runCaseOnSeeds(t, name, useSegments(func(t *seededTest) {
+		runCaseOnSeeds(t, name, func(t *seededTest) {
 			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
 			scheduleIncident(s)
 			offerLoad(s, 100).runUntilSettled(t)
 			requireAtMost(t, countSuspended(t, s), 0, "a proposer is correct, but suspended")
-		}))
+		})
 	}
 }
 
