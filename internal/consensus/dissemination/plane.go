@@ -121,6 +121,8 @@ type Demand struct {
 type Status struct {
 	// ArrivedAt is when the last part of a block of the current height arrived, or zero.
 	ArrivedAt time.Duration
+	// DeliveryTimeout is how long the next missing part may take to arrive, before the whole block is requested.
+	DeliveryTimeout time.Duration
 	// Target is the turn to whose proposer this node has been forwarding. It is zero if forwarding does not depend on turns.
 	Target pacemaker.Slot
 	// MaxBlockUnits bounds this node's blocks, and a follower's message to its upstream peer.

@@ -85,10 +85,28 @@ func (a *Assembler) PullCertifiedBody(now time.Duration) effect.List {
 	}) {
 		return nil
 	}
+	if deadline := a.GetDeliveryDeadline(); now < deadline {
+		return effect.WakeAt(deadline)
+	}
 	if !a.WasBodyMissing() {
 		a.bodyPull.nextAt = now + PullInterval/2
 	}
 	return a.bodyPull.Advance(now, view, a.ListHolders(hash), wire.BodyRequest{Reference: wire.Reference{Height: view.Height(), Hash: hash}})
+}
+
+// GetDeliveryDeadline returns until when the DataPlane may still complete a proposal that a quorum has prevoted. A whole
+// block would arrive no sooner than its few missing parts, and on a full link each such request delays the next block too.
+// A faulty proposer can supply false contents part by part, so progress extends the deadline only so far.
+func (a *Assembler) GetDeliveryDeadline() time.Duration {
+	const maxTimeoutCount, maxDelay = 3, 3 * time.Second
+	for _, proposed := range a.proposals {
+		if len(proposed.Ranges) > 0 && proposed.assembly == effect.TaskPending && a.state.IsCertified(proposed.Vote.BlockHash) {
+			status := a.plane.GetStatus()
+			latest := proposed.ReceivedAt + min(maxTimeoutCount*status.DeliveryTimeout, maxDelay)
+			return min(max(proposed.ReceivedAt, status.ArrivedAt)+status.DeliveryTimeout, latest)
+		}
+	}
+	return 0
 }
 
 // WasBodyMissing reports whether dissemination failed to deliver a certified block of the current height.

@@ -241,6 +241,7 @@ func (p *Plane) GetStatus() dissemination.Status {
 	status := dissemination.Status{MaxBlockUnits: p.blockLimit.getUnits(), IsOverloaded: p.sender.isOverloaded}
 	if p.core != nil {
 		core := p.core.GetStatus()
+		status.DeliveryTimeout = core.RepairDelay + 2*p.current.pullTime
 		status.ArrivedAt, status.HasWaitingTransactions = core.ArrivedAt, core.HasUnsettled || p.config.Pool.Len() > 0
 	}
 	return status

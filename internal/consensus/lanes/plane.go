@@ -282,6 +282,8 @@ func (p *Plane) FinishHeight(now time.Duration, block Commit) (effects effect.Li
 type Status struct {
 	// ArrivedAt is when the last batch that required ranges lacked arrived at this height, or zero.
 	ArrivedAt time.Duration
+	// RepairDelay is how long a batch is missing before it is requested.
+	RepairDelay time.Duration
 	// PendingUnits were submitted here and have neither committed nor expired. No batch has held BacklogUnits of them.
 	PendingUnits, BacklogUnits int
 	// HasQueued means that some wait for credit or for a usable lane.
@@ -293,7 +295,7 @@ type Status struct {
 // GetStatus returns the current Status.
 func (p *Plane) GetStatus() Status {
 	return Status{
-		ArrivedAt: p.collector.arrivedAt, PendingUnits: p.origin.pendingUnits, BacklogUnits: p.origin.backlog.units,
+		ArrivedAt: p.collector.arrivedAt, RepairDelay: p.repairer.getDelay(), PendingUnits: p.origin.pendingUnits, BacklogUnits: p.origin.backlog.units,
 		HasQueued:    p.origin.hasQueued(),
 		HasUnsettled: slices.ContainsFunc(p.store.lanes, (*lane).isProposable),
 	}

@@ -15,6 +15,9 @@ func (r *Replica) advanceDownloads() {
 	position := catchup.Position{
 		Head: r.head, CheckpointHeight: r.config.CheckpointHeight, HasDecidedBlock: hasDecidedBlock, Committing: r.pipeline.FindLastCommitting(),
 	}
+	if !r.isDownloadingBlocks() {
+		position.DeliveryDeadline = r.assembler.GetDeliveryDeadline()
+	}
 	for first := range r.assembler.Proposals {
 		position.IsVotingLive, position.ProposalReceivedAt = r.table.NetworkHeight() < r.current.Height(), first.ReceivedAt
 		break

@@ -32,6 +32,8 @@ type Position struct {
 	// IsVotingLive means that the network is still deciding a proposal that arrived at ProposalReceivedAt.
 	IsVotingLive       bool
 	ProposalReceivedAt time.Duration
+	// Until DeliveryDeadline, the rest of a certified proposal is expected without a download.
+	DeliveryDeadline time.Duration
 	// HasDecidedBlock means that the node holds the block and its commit certificate.
 	HasDecidedBlock bool
 	// Committing is the last of the blocks that are being made durable, or nil.
@@ -110,6 +112,9 @@ func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects e
 	firstHeight := position.Head.Header.Height + 1
 	if position.HasDecidedBlock {
 		firstHeight++
+	} else if now < position.DeliveryDeadline {
+		firstHeight++
+		effects.Add(effect.Wake{At: position.DeliveryDeadline})
 	} else if deadline := position.ProposalReceivedAt + downloadDelay; position.IsVotingLive && now < deadline {
 		firstHeight++
 		effects.Add(effect.Wake{At: deadline})
