@@ -39,8 +39,9 @@ func (b *backlog) removeEntry(left *entry) {
 	}
 }
 
+// getWait ignores the transactions that an owner has failed, whose wait is no sign of overload.
 func (b *backlog) getWait(now time.Duration) time.Duration {
-	for len(b.entries) > 0 && b.entries[0].wasEchoed {
+	for len(b.entries) > 0 && (b.entries[0].wasEchoed || b.entries[0].failureCount > 0) {
 		b.entries[0], b.entries = nil, b.entries[1:]
 	}
 	if len(b.entries) == 0 {
