@@ -128,14 +128,19 @@ func (l *Layout) isAssigned(index uint16) bool {
 
 // chooseRelays returns a relay for each group. Consecutive batches rotate through the live members, and the
 // lanes start at different offsets. An owner's uplink is already full, so it relays only if nobody else can.
-func (l *Layout) chooseRelays(owner uint16, sequence uint32, peers Peers) []uint16 {
+// Those for which isSlow holds are skipped if at least a third remains, so that a few prompt relays do not get all of the work.
+func (l *Layout) chooseRelays(owner uint16, sequence uint32, peers Peers, isSlow func(protocol.PublicKey) bool) []uint16 {
 	relays := make([]uint16, len(l.groups))
 	for groupIndex, group := range l.groups {
 		live := slices.DeleteFunc(slices.Clone(group), func(index uint16) bool { return index != owner && !peers.IsLive(l.getKey(index)) })
 		others := slices.DeleteFunc(slices.Clone(live), func(index uint16) bool {
 			return index == owner || index == l.regions[l.regionOf[index]].owners[0]
 		})
-		for _, candidates := range [][]uint16{group, live, others} {
+		prompt := slices.DeleteFunc(slices.Clone(others), func(index uint16) bool { return isSlow(l.getKey(index)) })
+		if 3*len(prompt) < len(others) {
+			prompt = nil
+		}
+		for _, candidates := range [][]uint16{group, live, others, prompt} {
 			if len(candidates) > 0 {
 				relays[groupIndex] = candidates[(int(sequence)+l.regionOf[owner]*len(candidates)/len(l.regions))%len(candidates)]
 			}

@@ -32,7 +32,7 @@ func TestTreeReachesEveryValidatorOnce(t *testing.T) {
 			require.Len(t, layout.regions, test.regionCount)
 			for _, owner := range append(layout.ListOwners(), 0, uint16(test.count-1)) {
 				for sequence := uint32(1); sequence <= 40; sequence++ {
-					header := &wire.BatchHeader{Position: wire.Position{Lane: wire.LaneID{Owner: owner}, Sequence: sequence}, Relays: layout.chooseRelays(owner, sequence, new(network))}
+					header := &wire.BatchHeader{Position: wire.Position{Lane: wire.LaneID{Owner: owner}, Sequence: sequence}, Relays: layout.chooseRelays(owner, sequence, new(network), isNeverSlow)}
 					require.True(t, layout.hasValidRelays(header))
 					expected := slices.Repeat([]int{1}, test.count)
 					expected[owner] = 0
@@ -58,6 +58,8 @@ func countCopies(t *testing.T, layout *Layout, header *wire.BatchHeader) []int {
 	return copyCounts
 }
 
+func isNeverSlow(protocol.PublicKey) bool { return false }
+
 type peersWithOutage struct {
 	*network
 	deadKey protocol.PublicKey
@@ -69,7 +71,7 @@ func TestRelaysRotateThroughLiveValidatorsThatOwnNoLane(t *testing.T) {
 	keys, validators := newValidators(t, 10)
 	layout, relayCounts := NewLayout(0, validators, listRegionNames(5, 5)), make([]int, 10)
 	for sequence := range uint32(12) {
-		for _, relay := range layout.chooseRelays(0, sequence+1, peersWithOutage{deadKey: keys[7].PublicKey()}) {
+		for _, relay := range layout.chooseRelays(0, sequence+1, peersWithOutage{deadKey: keys[7].PublicKey()}, isNeverSlow) {
 			relayCounts[relay]++
 		}
 	}

@@ -203,7 +203,7 @@ func (n *network) forgeBatch(owner uint16, previous *wire.Batch, list sigverify.
 	if previous != nil {
 		header.Sequence, header.Previous = previous.Sequence+1, previous.ComputeHash(protocol.Hash{})
 	}
-	header.Relays = n.layout.chooseRelays(owner, header.Sequence, n)
+	header.Relays = n.layout.chooseRelays(owner, header.Sequence, n, isNeverSlow)
 	batch, err := signBatch(&n.planes[owner].config, header, list)
 	require.NoError(n.t, err)
 	return &batch

@@ -42,6 +42,7 @@ type owner struct {
 	// flushAt is when a batch that is not full is due.
 	flushAt time.Duration
 	pacer   pacer
+	relays  relayTracker
 	timer   timer
 }
 
@@ -103,19 +104,6 @@ func (o *owner) advance(now time.Duration) effect.List {
 	return effect.List{o.cutBatch(now, list, origins, units)}
 }
 
-// handleAcknowledgement counts one sample from each relay of a batch.
-func (o *owner) handleAcknowledgement(now time.Duration, sender protocol.PublicKey, message wire.BatchAcknowledgement) {
-	held := o.lane.findBatch(wire.BatchRequest{Position: message.Position})
-	if held == nil {
-		return
-	}
-	if index := slices.Index(held.awaitedRelays, sender); index >= 0 {
-		held.awaitedRelays = slices.Delete(held.awaitedRelays, index, index+1)
-		linkDelay := now - held.arrivedAt - o.store.config.Peers.GetRoundTrip(sender)
-		o.pacer.recordDelay(max(linkDelay, time.Duration(message.BacklogMs)*time.Millisecond))
-	}
-}
-
 // publishBatch stores and sends a batch that this node has signed.
 func (o *owner) publishBatch(now time.Duration, batch wire.Batch) effect.List {
 	held, layout := newHeldBatch(now, batch, o.store.config.Genesis), o.lane.ownership.layout
@@ -124,8 +112,9 @@ func (o *owner) publishBatch(now time.Duration, batch wire.Batch) effect.List {
 		return nil
 	}
 	held.isVerified = true
-	for _, relay := range batch.Relays {
-		held.awaitedRelays = append(held.awaitedRelays, layout.getKey(relay))
+	// Only the relays that get the batch from the owner acknowledge it.
+	for _, recipient := range layout.listRecipients(&batch.BatchHeader, batch.Lane.Owner) {
+		held.awaitedRelays = append(held.awaitedRelays, layout.getKey(recipient))
 	}
 	// A sole validator has no relay, and nothing to wait for.
 	if layout.validators.Len() == 1 {
@@ -165,7 +154,7 @@ func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, ori
 	config := o.store.config
 	header := wire.BatchHeader{
 		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), FillsWindow: units >= o.countFreeUnits(),
-		CutAtMs: uint32(startedAt.Milliseconds()), Relays: o.lane.ownership.layout.chooseRelays(o.lane.id.Owner, o.sequence+1, config.Peers),
+		CutAtMs: uint32(startedAt.Milliseconds()), Relays: o.chooseRelays(startedAt),
 	}
 	transactions, hints := list.Unzip()
 	var invalidIndexes []int

@@ -57,6 +57,40 @@ func TestWithheldBatchesArePulledOnce(t *testing.T) {
 	require.Equal(t, 9*11, n.countDelivered(wire.KindBatch))
 }
 
+func TestOwnerSkipsRelayThatDoesNotAcknowledge(t *testing.T) {
+	n := newRegionalNetwork(t)
+	relayedCount := 0
+	n.isDropped = func(sent envelope) bool {
+		if sent.from == 0 && sent.to == 6 && sent.message.Kind() == wire.KindBatch {
+			relayedCount++
+		}
+		return sent.from == 6
+	}
+	for range 20 {
+		n.submitTransfers(2, 1)
+		n.runFor(100 * time.Millisecond)
+	}
+	require.Equal(t, 1, relayedCount)
+}
+
+func TestQueueingDelaysRequestsAndLowersTheAssumedRate(t *testing.T) {
+	n := newRegionalNetwork(t)
+	receiver, owner := n.planes[3], n.keys[0].PublicKey()
+	var batch *wire.Batch
+	for index := range time.Duration(delaySampleCount) {
+		// Each batch has the same stamp, and so has been queued for longer than the last.
+		batch = n.forgeBatch(0, batch, n.createTransfers(1))
+		receiver.HandleMessage(n.now+index*20*time.Millisecond, owner, *batch)
+	}
+	require.Equal(t, 140*time.Millisecond, receiver.store.queueing)
+	require.Equal(t, 880*time.Millisecond, receiver.GetStatus().RepairDelay)
+	receiver.FinishHeight(n.now+time.Second, Commit{TimeMs: 1000})
+	require.InDelta(t, testMinRate/maxFloorDivisor, receiver.store.window.sendRate, 1)
+	receiver.FinishHeight(n.now+transitTimeout+time.Second, Commit{TimeMs: 2000})
+	require.Equal(t, minRepairDelay, receiver.GetStatus().RepairDelay)
+	require.Greater(t, receiver.store.window.sendRate, float64(testMinRate/maxFloorDivisor))
+}
+
 func TestOriginLeavesSilentOwner(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.isDropped = func(sent envelope) bool { return sent.to == 0 && sent.message.Kind() == wire.KindLaneForward }

@@ -98,7 +98,7 @@ func (p *Plane) FinishHeight(now time.Duration, block Commit) effect.List {
 	target := p.store.openLane(junk.header.Lane)
 	for p.store.admitLane(target); target.ownership.unsettledUnits+maxBatchUnits < p.store.window.getReceiveLimit(layout)/2; {
 		junk.header.Sequence++
-		junk.header.Relays = layout.chooseRelays(uint16(selfIndex), junk.header.Sequence, p.config.Peers)
+		junk.header.Relays = layout.chooseRelays(uint16(selfIndex), junk.header.Sequence, p.config.Peers, func(protocol.PublicKey) bool { return false })
 		batch, _ := signBatch(&p.config, junk.header, junk.list)
 		held := newHeldBatch(now, batch, p.config.Genesis)
 		held.isVerified, junk.header.Previous = true, held.hash
