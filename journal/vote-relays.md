@@ -63,7 +63,7 @@ That is about 31 ms for a height instead of 155, heartbeats included. A shorter 
 | Paused | 1.47 to 2.06 | 1.60 to 1.96 |
 | Killed, and a tenth of the links cut | 2.32 to 2.71 | 2.14 to 2.80 |
 
-240 random schedules with `soak --relays --first-seed 100` had no violation, and a longest gap of 3.7 s.
+240 random schedules with `soak --relays --first-seed 100` had no violation, and a longest gap of 3.7 s. With lanes and the measured timeout, at `7480ca1a`, the slowest receipt was 0.95 to 1.28 s with a third killed, and 1.66 to 2.11 s with a third paused. 120 further schedules had no violation. One real run of 35 validators had no missed vote and no late power.
 
 ## What went wrong
 
