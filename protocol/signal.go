@@ -33,21 +33,52 @@ type Signal struct {
 	Counter uint64 `json:"counter"`
 	// Versions is in strictly increasing order of Version.
 	Versions []VersionDigest `json:"versions"`
+	// IsSpaceLow needs protocol version 6. It means that the validator writes into its reserved disk space.
+	IsSpaceLow bool `json:"is_space_low,omitzero"`
 }
 
 // Includes reports whether the signal lists target.
 func (s Signal) Includes(target VersionDigest) bool { return slices.Contains(s.Versions, target) }
 
 // Format implements Operation.
-func (Signal) Format() Format { return Format{Version: 1, Kind: KindSignal} }
+func (s Signal) Format() Format {
+	if s.IsSpaceLow {
+		return Format{Version: 6, Kind: KindSignal}
+	}
+	return Format{Version: 1, Kind: KindSignal}
+}
 
 // EncodeTo implements codec.Encoder.
 func (s Signal) EncodeTo(w *codec.Writer) {
 	w.Uint64(s.Counter)
 	codec.WriteList(w, s.Versions)
+	if s.IsSpaceLow {
+		w.Bool(true)
+	}
 }
 
-// ReadSignal decodes a Signal. It accepts versions that this release lacks.
+// ReadAnySignal decodes a Signal of either format that ends the input, such as a stored one.
+func ReadAnySignal(r *codec.Reader) Signal {
+	signal := ReadSignal(r)
+	if r.Len() > 0 {
+		signal.IsSpaceLow = true
+		if !r.Bool() {
+			r.Failf("signal ends with the flag 0, expected 1 or none")
+		}
+	}
+	return signal
+}
+
+// ReadLowSpaceSignal decodes a Signal of format version 6.
+func ReadLowSpaceSignal(r *codec.Reader) Signal {
+	signal := ReadAnySignal(r)
+	if !signal.IsSpaceLow {
+		r.Failf("signal of format version 6 lacks its flag")
+	}
+	return signal
+}
+
+// ReadSignal decodes a Signal of format version 1. It accepts versions that this release lacks.
 func ReadSignal(r *codec.Reader) Signal {
 	signal := Signal{Counter: r.Uint64(), Versions: codec.ReadList(r, MaxSignalVersions, HashSize, ReadVersionDigest)}
 	var previous Version

@@ -104,6 +104,9 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	if status.GetValidatorIndex() >= 0 {
 		fmt.Fprintf(w, "Validator:\tindex %d, operator %s, power %d\n", status.GetValidatorIndex(), status.GetOperator(), status.GetPower())
 	}
+	if status.GetRegion() != "" {
+		fmt.Fprintf(w, "Region:\t%s\n", status.GetRegion())
+	}
 	fmt.Fprintf(w, "Mode:\t%s\n", status.GetMode())
 	if status.GetReason() != "" {
 		fmt.Fprintf(w, "Reason:\t%s\n", status.GetReason())
@@ -114,6 +117,9 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	}
 	writeDiagnosis(w, status)
 	fmt.Fprintf(w, "Release:\t%d\nProtocol version:\t%d\n", status.GetRelease(), status.GetProtocolVersion())
+	if status.GetBuild() != "" {
+		fmt.Fprintf(w, "Build:\t%s\n", status.GetBuild())
+	}
 	fmt.Fprintf(w, "Height:\t%d at %s; now in round %d\n", status.GetHeight(), formatUnixMs(status.GetBlockTimeMs()), status.GetRound())
 	if !status.GetIsCurrent() {
 		fmt.Fprintf(w, "Warning:\tthe node is not current; the highest known height is %d\n", status.GetNetworkHeight())
@@ -152,9 +158,9 @@ func writePeers(w io.Writer, peers []*nerovav1.Peer, hasTable bool) {
 	if !hasTable {
 		return
 	}
-	fmt.Fprintln(w, "\nPEER\tOPERATOR\tPOWER\tCONNECTED\tLIVE\tRELEASE\tHEIGHT\tROUND TRIP")
+	fmt.Fprintln(w, "\nPEER\tOPERATOR\tPOWER\tCONNECTED\tLIVE\tRELEASE\tHEIGHT\tROUND TRIP\tREGION\tBUILD")
 	for _, peer := range peers {
-		fmt.Fprintf(w, "%.16s\t%s\t%d\t%t\t%t\t%d\t%d\t%.1f ms\n", peer.GetPublicKey(), peer.GetOperator(), peer.GetPower(),
-			peer.GetIsConnected(), peer.GetIsLive(), peer.GetRelease(), peer.GetHeight(), peer.GetRoundTripMs())
+		fmt.Fprintf(w, "%.16s\t%s\t%d\t%t\t%t\t%d\t%d\t%.1f ms\t%s\t%s\n", peer.GetPublicKey(), peer.GetOperator(), peer.GetPower(),
+			peer.GetIsConnected(), peer.GetIsLive(), peer.GetRelease(), peer.GetHeight(), peer.GetRoundTripMs(), cmp.Or(peer.GetRegion(), emptyCell), cmp.Or(peer.GetBuild(), emptyCell))
 	}
 }

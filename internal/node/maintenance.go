@@ -54,6 +54,7 @@ func (n *Node) openMaintenance(signer votingkey.Key) (err error) {
 	})
 	n.network.retainer, err = newRetainer(options, key, history.Config{
 		Log: n.chain.Log(), Prune: n.pruneBlocks, Sender: n.network, GetValidators: func() *protocol.ValidatorSet { return n.GetSystem().Validators },
+		FindCommittedPause: func() (isPaused, isKnown bool) { return n.GetSystem().FindSpacePause() },
 	})
 	return err
 }

@@ -101,6 +101,7 @@ func Open(options Options) (*Node, error) {
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 		ReadPrunedBlock: newPrunedBlockReader(options.Home, storage.log), Timeline: n.timeline, LaneStatistics: &n.metrics.lanes,
+		IsSpaceLow: func() bool { return n.network.retainer.IsSpaceLow() },
 	})
 	if err == nil {
 		err = n.openMaintenance(key)

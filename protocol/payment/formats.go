@@ -84,6 +84,7 @@ var systemKinds = map[protocol.Format]string{
 	account.DelegatedGovernance{}.Format():               "governance",
 	{Version: 5, Kind: protocol.KindPropose}:             "propose",
 	{Version: 5, Kind: protocol.KindDelegatedGovernance}: "governance",
+	{Version: 6, Kind: protocol.KindSignal}:              "signal",
 	{Version: 6, Kind: protocol.KindPropose}:             "propose",
 	{Version: 6, Kind: protocol.KindDelegatedGovernance}: "governance",
 	record.Prune{}.Format():                              "prune",

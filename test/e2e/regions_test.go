@@ -11,16 +11,23 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
-// The network begins at version 5, so the runner proposes the regions after the activation.
-func TestRunRecordsRegionsAndChangesTheIntervalInBothDirections(t *testing.T) {
-	t.Parallel()
-	plan := newFastScenario(4, previousRelease,
-		scenario.Event{AtMs: 5000, Action: scenario.SetBlockInterval, BlockIntervalMs: 1000},
-		scenario.Event{AtMs: 10_000, Action: scenario.SetBlockInterval, BlockIntervalMs: 100})
-	plan.Regions, plan.InitialBinaries = []string{"east", "west"}, map[int]string{}
+// newScenarioBeforeActivation runs the latest release on a genesis of the previous version.
+func newScenarioBeforeActivation(validatorCount int, events ...scenario.Event) *scenario.Scenario {
+	plan := newFastScenario(validatorCount, previousRelease, events...)
+	plan.InitialBinaries = map[int]string{}
 	for index := range plan.Validators {
 		plan.InitialBinaries[index] = plan.GetBinary(latestRelease)
 	}
+	return plan
+}
+
+// The network begins at version 5, so the runner proposes the regions after the activation.
+func TestRunRecordsRegionsAndChangesTheIntervalInBothDirections(t *testing.T) {
+	t.Parallel()
+	plan := newScenarioBeforeActivation(4,
+		scenario.Event{AtMs: 5000, Action: scenario.SetBlockInterval, BlockIntervalMs: 1000},
+		scenario.Event{AtMs: 10_000, Action: scenario.SetBlockInterval, BlockIntervalMs: 100})
+	plan.Regions = []string{"east", "west"}
 	result := runScenario(t, plan, writeTrace(t, newWorkload(4, 18_000, 100)))
 
 	require.Equal(t, map[loadgen.Outcome]uint64{loadgen.OutcomeSucceeded: uint64(len(result.history))}, result.Outcomes)

@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
@@ -26,11 +27,15 @@ func ListVersions(supported []protocol.VersionDigest, maxVersion, activeVersion 
 // Signaler keeps a validator's committed readiness equal to what the running
 // process supports, so a downgrade withdraws the signal.
 type Signaler struct {
+	// IsSpaceLow, unless it is nil, gives the flag of the signal. It must not block.
+	IsSpaceLow func() bool
+
 	key      votingkey.Key
 	nonce    uint64
 	versions []protocol.VersionDigest
 	pool     *mempool.Pool
 	signalID protocol.TransactionID
+	slip     *nodeinfo.Slip
 	// unsignedHeight is the height during which the last signal was requested, until it is signed.
 	unsignedHeight uint64
 }
@@ -46,13 +51,15 @@ func (s *Signaler) SetVersions(versions []protocol.VersionDigest) { s.versions =
 // Advance submits a signal if the one committed at head is outdated and none is pending.
 func (s *Signaler) Advance(head *chain.Head) effect.List {
 	committed, exists := head.System.FindSignal(s.key.PublicKey())
-	hasNothingToSignal := !exists && s.versions[len(s.versions)-1].Version <= head.System.Version
-	if hasNothingToSignal || slices.Equal(committed.Versions, s.versions) || s.pool.Contains(s.signalID) || s.unsignedHeight > head.Header.Height {
+	isSpaceLow := s.IsSpaceLow != nil && s.IsSpaceLow() && head.System.Version >= protocol.Signal{IsSpaceLow: true}.Format().Version
+	isCommitted := slices.Equal(committed.Versions, s.versions) && committed.IsSpaceLow == isSpaceLow
+	hasNothingToSignal := !exists && !isSpaceLow && s.versions[len(s.versions)-1].Version <= head.System.Version
+	if hasNothingToSignal || isCommitted || s.pool.Contains(s.signalID) || s.unsignedHeight > head.Header.Height {
 		return nil
 	}
 	// The local clock is not used: an expiry far ahead would keep the signal pending, and so prevent the next one.
 	expiryMs := head.Header.TimeMs + signalValidityMs
-	signal := protocol.Signal{Counter: committed.Counter + 1, Versions: s.versions}
+	signal := protocol.Signal{Counter: committed.Counter + 1, Versions: s.versions, IsSpaceLow: isSpaceLow}
 	s.unsignedHeight = head.Header.Height + 1
 	return effect.SignTransaction(s.key, protocol.NewBody(head.System.Genesis, expiryMs, s.nonce, signal, s.key.PublicKey()), func(transaction *protocol.Transaction) {
 		if s.unsignedHeight = 0; s.pool.Add(transaction, nil) == nil {

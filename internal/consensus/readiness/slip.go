@@ -15,6 +15,18 @@ import (
 // maxNamedOperators bounds each list in the reason of a slip.
 const maxNamedOperators = 10
 
+// RecordCommit returns and remembers the result of FindSlip. An activation makes it forget the earlier slips.
+func (s *Signaler) RecordCommit(parent, head *chain.Head, current, next *peers.View) *nodeinfo.Slip {
+	slip := FindSlip(parent, head, current, next, s.slip)
+	if slip != nil || s.slip != nil && s.slip.Version <= head.System.Version {
+		s.slip = slip
+	}
+	return slip
+}
+
+// GetSlip returns the last postponement of the next version, or nil.
+func (s *Signaler) GetSlip() *nodeinfo.Slip { return s.slip }
+
 // FindSlip returns why head, the committed child of parent, did not confirm the upgrade that was due, or
 // nil if there was none or it did. current is the set of head. previous is the last result that was not nil.
 func FindSlip(parent, head *chain.Head, current, next *peers.View, previous *nodeinfo.Slip) *nodeinfo.Slip {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -92,6 +93,7 @@ func (r *Replica) GetStatus() nodeinfo.Status {
 		Mode: r.availability.Mode, Reason: r.availability.Reason, IsCurrent: r.getRemainingTime() > 0,
 		Header: r.head.Header, Round: r.machine.Round(), NetworkHeight: max(r.table.NetworkHeight(), r.head.Header.Height),
 		PendingCount: r.config.Pool.Len(), ClockSkew: r.table.ClockSkew(), Peers: r.table.DescribePeers(),
+		Build: release.GetBuild(), Slip: r.signaler.GetSlip(),
 		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(), CanSign: r.canSignAsMember(),
 	}
 	r.router.DescribeLinks(status.Peers)

@@ -252,3 +252,35 @@ func runTimedActivation(s *scenario) {
 	require.Equal(s.t, rules.Schedule{Target: following, TimeMs: s.Header.TimeMs + 1000*ActivationDelay}, s.System.Schedule)
 	require.Zero(s.t, s.System.NotBeforeMs)
 }
+
+// runLowSpaceSignals uses temporary validators, so that it leaves no signal. With them, a third of the power is 104.
+func runLowSpaceSignals(s *scenario) {
+	requirePause := func(name string, expected bool) {
+		s.commitBlock(name)
+		isPaused, isKnown := s.System.FindSpacePause()
+		require.Equal(s.t, []bool{expected, true}, []bool{isPaused, isKnown}, name)
+	}
+	s.addQuorumApprovals(s.addPropose(succeeded, 0,
+		newAddValidator(derivePublicKey(7), 104), newAddValidator(derivePublicKey(8), 1), newAddValidator(derivePublicKey(9), 195)))
+	s.addTransaction(succeeded, protocol.Signal{Counter: 1, IsSpaceLow: true}, DeriveValidatorKey(7))
+	requirePause("exactly a third of the power is low on space", false)
+	s.addTransaction(succeeded, protocol.Signal{Counter: 1, IsSpaceLow: true}, DeriveValidatorKey(8))
+	s.addTransaction(protocol.ResultStaleSignal, protocol.Signal{Counter: 1}, DeriveValidatorKey(8))
+	requirePause("more than a third is low on space", true)
+	s.addSignal(succeeded, 8, 2)
+	requirePause("a signal of format version 1 clears the flag", false)
+
+	key := DeriveValidatorKey(7)
+	body := s.NewBody(protocol.Signal{Counter: 2}, key)
+	body.Format.Version = 6
+	s.requireRefusal("signal of format version 6 without the flag", protocol.RefusalMalformed, body, key)
+	body.Payload = append(body.Payload, 0)
+	s.requireRefusal("signal with the flag 0", protocol.RefusalMalformed, body, key)
+	body = s.NewBody(protocol.Signal{Counter: 2, IsSpaceLow: true}, key)
+	body.Format.Version = 1
+	s.requireRefusal("signal of format version 1 with the flag", protocol.RefusalMalformed, body, key)
+
+	s.addApprove(succeeded, 9, s.addPropose(succeeded, 7, protocol.RemoveValidator{PublicKey: derivePublicKey(7)},
+		protocol.RemoveValidator{PublicKey: derivePublicKey(8)}, protocol.RemoveValidator{PublicKey: derivePublicKey(9)}))
+	requirePause("the temporary validators leave", false)
+}

@@ -77,6 +77,7 @@ var scenarioParts = []scenarioPart{
 	{4, "proposer reports", runProposerReports},
 	{6, "rescheduling", runTimedRescheduling},
 	{6, "proposer reports", runTimedProposerReports},
+	{6, "low disk space", runLowSpaceSignals},
 }
 
 func selectScenarioParts(version protocol.Version) (selected []scenarioPart) {

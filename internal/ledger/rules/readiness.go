@@ -51,3 +51,16 @@ func (s *System) ClassifySignal(validator protocol.PublicKey, target protocol.Ve
 		return SignalMissing
 	}
 }
+
+// FindSpacePause reports whether validators with more than a third of the power signal low disk
+// space, so that payments must pause. Before protocol version 6, the state does not know.
+func (s *System) FindSpacePause() (isPaused, isKnown bool) {
+	var power uint64
+	for index := range s.NextValidators.Len() {
+		validator := s.NextValidators.At(index)
+		if signal, _ := s.FindSignal(validator.PublicKey); signal.IsSpaceLow {
+			power += validator.Power
+		}
+	}
+	return s.NextValidators.ExceedsOneThird(power), s.Version >= protocol.Signal{IsSpaceLow: true}.Format().Version
+}

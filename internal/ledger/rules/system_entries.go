@@ -108,7 +108,7 @@ func readOptionalSignal(r *codec.Reader) *protocol.Signal {
 	if r.Len() == 0 {
 		return nil
 	}
-	return new(protocol.ReadSignal(r))
+	return new(protocol.ReadAnySignal(r))
 }
 
 // ListEntries returns the state entries that LoadSystem reads, sorted by key.

@@ -160,7 +160,8 @@ func (d *Directory) handleTick() {
 // applyPeerList requires d.mutex. Most validators refuse a follower, so it dials
 // them only while it has no session with a seed.
 func (d *Directory) applyPeerList() {
-	dialsValidators := d.isValidator(d.publicKey) || !slices.ContainsFunc(d.configured, d.isConnectedSeed)
+	isFollower := !d.isValidator(d.publicKey)
+	dialsValidators := !isFollower || !slices.ContainsFunc(d.configured, d.isConnectedSeed)
 	d.admitted, d.isPeerListStale = make(map[protocol.PublicKey]bool, len(d.admitted)), false
 	for _, set := range [...]*protocol.ValidatorSet{cmp.Or(d.retired, d.current), d.current, d.next, cmp.Or(d.proven.NextValidators, d.next)} {
 		for index := range set.Len() {
@@ -174,7 +175,8 @@ func (d *Directory) applyPeerList() {
 	delete(d.admitted, d.publicKey)
 	peers := make([]transport.Peer, 0, len(d.admitted))
 	for key, isDialed := range d.admitted {
-		peer := transport.Peer{PublicKey: key, IsValidator: d.isValidator(key)}
+		_, isConfigured := overrides[key]
+		peer := transport.Peer{PublicKey: key, IsValidator: d.isValidator(key), MayRefuse: isFollower && !isConfigured}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
 			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)

@@ -73,7 +73,7 @@ func (t *Transport) runCandidate(c *candidate) {
 	}
 	t.mutex.Lock()
 	c.peer.removeCandidate(c)
-	isAuthenticated := c.isAuthenticated
+	isAuthenticated, mayRefuse := c.isAuthenticated, c.peer.mayRefuse
 	if err := context.Cause(c.ctx); c.isOutbound {
 		c.peer.isStopped = !isAuthenticated && (isClosedByPeer(err) || errors.Is(err, syscall.ECONNREFUSED))
 		t.postponeDialIfStopped(c.peer)
@@ -82,6 +82,8 @@ func (t *Transport) runCandidate(c *candidate) {
 
 	switch p, err := c.peer, context.Cause(c.ctx); {
 	case err == nil || p.ctx.Err() != nil || errors.Is(err, errSuperseded) || errors.Is(err, errTransportClosed) || errors.Is(err, errPeerLacksParked):
+	case isRemoteAlert(err) && mayRefuse:
+		p.refusalLog.Do(func() { t.logger.Debug("a validator does not admit this follower", "peer", p.key) })
 	case isKeyRefusal(err) || isAuthenticated && !isClosedByPeer(err):
 		p.refusalLog.Do(func() { t.logger.Warn("peer handshake failed", "peer", p.key, "error", err) })
 	default:

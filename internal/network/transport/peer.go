@@ -25,6 +25,8 @@ type Peer struct {
 	Address string
 	// IsRemote means that Address must not resolve to a host that netaddress.IsLocal reports.
 	IsRemote bool
+	// MayRefuse means that the peer need not admit this node, so its refusal is no fault.
+	MayRefuse bool
 	// IsValidator means that a standby parks its session with the peer.
 	IsValidator bool
 }
@@ -41,6 +43,7 @@ type peerState struct {
 	address     string
 	isRemote    bool
 	isValidator bool
+	mayRefuse   bool
 	// partnerAddresses are those that the peer's nodes have named for each other. nodeRotation alternates them with address.
 	partnerAddresses       []string
 	isPartnerRemote        bool
@@ -95,7 +98,7 @@ func (t *Transport) SetPeers(peers []Peer) {
 			t.peers[key] = newPeerState(t.ctx, key)
 		}
 		p := t.peers[key]
-		p.address, p.isRemote, p.isValidator = peer.Address, peer.IsRemote, peer.IsValidator
+		p.address, p.isRemote, p.isValidator, p.mayRefuse = peer.Address, peer.IsRemote, peer.IsValidator, peer.MayRefuse
 		if peer.Address != "" && key != t.publicKey {
 			dialedPeerCount++
 		}

@@ -34,6 +34,8 @@ const (
 	CapabilityHeartbeats transport.Capabilities = 1 << 11
 	// CapabilityLanes means that a validator carries transactions in lanes, as protocol version 6 requires.
 	CapabilityLanes transport.Capabilities = 1 << 12
+	// CapabilityBuild means that a node names its build at the start of a session.
+	CapabilityBuild transport.Capabilities = 1 << 13
 )
 
 // baseCapabilities are those of release 4. The transport refuses earlier releases, so every correct peer offers them.
@@ -52,6 +54,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityCollectors:       5,
 	CapabilityFollowerStatus:   5,
 	CapabilityLanes:            6,
+	CapabilityBuild:            6,
 	CapabilityHeartbeats:       6,
 }
 
@@ -82,6 +85,7 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindLinkQuery: CapabilityLinkQueries,
 
 	KindFollowerStatus: CapabilityFollowerStatus,
+	KindBuild:          CapabilityBuild,
 
 	KindLaneForward:          CapabilityLanes,
 	KindBatch:                CapabilityLanes,

@@ -88,6 +88,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		},
 		wire.Hello{Nonce: 1},
 		wire.FollowerStatus{CanSign: true},
+		wire.Build{Commit: "9f37e242+modified"},
 		wire.Heartbeat{Height: 7, AcknowledgedHeight: 8},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},

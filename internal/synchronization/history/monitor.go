@@ -73,6 +73,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	lowSpaceReason := describeLowSpace(spaces, m.isSpaceLow)
 	m.isSpaceLow = lowSpaceReason != ""
 	blocks, view := spaces[0], peers.computeView(m.Self.PublicKey, m.isSpaceLow, m.GetValidators())
+	m.applyCommittedPause(view)
 	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, blockFileSize: blocks.computeBlockFileSize(), Storage: nodeinfo.Storage{
 		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()) + len(m.Log.ListPrunedDamage()),
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
@@ -100,6 +101,18 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	o.IsBounded = m.Retention != nodeinfo.RetentionArchive && canFreeSpace && o.LogSize <= o.BudgetSize+o.BudgetSize/4
 	m.logChanges(o)
 	return o, nil
+}
+
+// applyCommittedPause makes all nodes agree on the pause, whichever links they have.
+func (m *spaceMonitor) applyCommittedPause(view *peerView) {
+	if m.FindCommittedPause == nil {
+		return
+	}
+	if isPaused, isKnown := m.FindCommittedPause(); isKnown && isPaused {
+		view.pauseDistance, view.relayedObservation = 1, 0
+	} else if isKnown {
+		view.pauseDistance, view.relayedObservation = 0, 0
+	}
 }
 
 func (o *observation) addArchives(extents []blocklog.Extent) {

@@ -41,6 +41,8 @@ type Config struct {
 	// ListVolumes returns the volume of the block log, and then the others to which the node writes.
 	ListVolumes   func() ([]vfs.Volume, error)
 	GetValidators func() *protocol.ValidatorSet
+	// FindCommittedPause, unless it is nil, is rules.System.FindSpacePause for the head. A known result replaces what the peers report.
+	FindCommittedPause func() (isPaused, isKnown bool)
 	// MayLackOperators means that GetValidators may return an outdated set, so one operator's archive never suffices.
 	MayLackOperators bool
 	// Prune removes those blocks below a height that neither recovery nor a peer's snapshot needs.
@@ -133,6 +135,9 @@ func (r *Retainer) ReservePayment(size int) (reason string) {
 	}
 	return observed.PauseReason
 }
+
+// IsSpaceLow reports whether this node writes into its reserve. It never waits.
+func (r *Retainer) IsSpaceLow() bool { return r.latest.Load().ownStatus.IsSpaceLow }
 
 // HasEmergencySpace reports whether an operation that stops a theft may use the reserve. It never waits.
 func (r *Retainer) HasEmergencySpace() bool { return r.latest.Load().hasEmergencySpace }

@@ -67,7 +67,7 @@ func (t *readinessTally) recordSignals(record *blocklog.Record) {
 		t.hasGovernance = t.hasGovernance || kind == protocol.KindPropose || kind == protocol.KindDelegatedGovernance
 		if kind == protocol.KindSignal {
 			// A malformed signal decodes as one that lists no version.
-			t.signals[transaction.Signer(0)], _ = codec.Decode(transaction.Payload(), protocol.ReadSignal)
+			t.signals[transaction.Signer(0)], _ = codec.Decode(transaction.Payload(), protocol.ReadAnySignal)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func Define() rules.Definition {
 			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
 			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, NewMint)},
 			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, NewBurn)},
-			{Format: protocol.Signal{}.Format(), Decode: NewSystemDecoder(protocol.ReadSignal, applySignal)},
+			{Format: protocol.Signal{}.Format(), Decode: NewSystemDecoder(protocol.ReadSignal, ApplySignal)},
 			{Format: protocol.Propose{}.Format(), Decode: DecodeGovernance},
 			{Format: protocol.Approve{}.Format(), Decode: DecodeGovernance},
 			{Format: protocol.Withdraw{}.Format(), Decode: DecodeGovernance},

@@ -52,7 +52,8 @@ func getPower(system *rules.System, key protocol.PublicKey) uint64 {
 	return 0
 }
 
-func applySignal(context *rules.Context, transaction *protocol.Transaction, signal protocol.Signal) protocol.ResultCode {
+// ApplySignal stores signal unless it is stale.
+func ApplySignal(context *rules.Context, transaction *protocol.Transaction, signal protocol.Signal) protocol.ResultCode {
 	validator := transaction.Signer(0)
 	if stored, exists := context.GetSystem().FindSignal(validator); exists && signal.Counter <= stored.Counter {
 		return protocol.ResultStaleSignal

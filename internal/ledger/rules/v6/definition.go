@@ -27,7 +27,7 @@ func Define() rules.Definition {
 		HoldDurationMs:     protocol.Range{Min: hold.MinDurationMs, Max: hold.MaxDurationMs}, MaxDeadlineLeadMs: hold.MaxDeadlineLeadMs,
 	}
 	addAccountFormats(&definition)
-	configureGovernance(&definition.Config)
+	configureGovernance(&definition)
 	restrictEarlierKeyedFormats(&definition)
 	definition.SetOperation(record.Prune{}.Format(), decodePrune)
 	definition.SetOperation(hold.Expire{}.Format(), decodeExpire)
