@@ -42,6 +42,7 @@ Eight requests for each round trip were the limit. The window now grows with the
 | Receipts of the last 16 blocks need no budget | 1.6 s, less than a failover | Also the last 16 s |
 | Growth of the log over 86,400 blocks | 2.4 hours | A day |
 | Searches for announcements and reservations, 12 blocks a request | 125 round trips | 12 s a request |
+| A reporter's silence for 60 heights after its start, and 3 between two failures | 6 s and 0.3 s | Also 60 s and 3 s |
 | The alert on a divergence within 600 blocks | One minute | Ten minutes |
 | Pruning budget, timelines, statement tables, the index of IDs | Bounded in bytes or entries | None |
 | 4,096 blocks in a file | Four times as many files | None: release 5 must read them |
@@ -55,6 +56,8 @@ Eight requests for each round trip were the limit. The window now grows with the
 
 ## Open
 
+- A lagging validator's pause of its offer (30 heights) is only 3 s at 100 ms.
+- The simulator's fleet faults and Byzantine turns predict proposers without regions.
 - The vectors cover the conversion of parameters, proposals, suspensions and reports. A pending schedule has only a unit test.
 - The checker's model follows regions and the activation delay, but not closed proposals, suspensions or the activation time.
 - The share of votes has not been compared with and without vote relays.

@@ -40,6 +40,8 @@ const (
 	resetTurnCount     = windowGrowthFactor * maxWindowTurnCount
 	// warmUpHeights follow a restart. The proposers may have restarted too, as in a power loss, and have cold caches.
 	warmUpHeights = 60
+	// From protocol version 6, each of the heights above also takes minHeightMs of block time.
+	minHeightMs = 1000
 )
 
 // Turn is what this node measured of a block that committed in round 0.
@@ -57,9 +59,18 @@ type Turn struct {
 	Head *chain.Head
 }
 
+// chainPosition is a height that was being decided.
+type chainPosition struct{ height, parentTimeMs uint64 }
+
+// hasAdvanced reports whether heightCount heights have passed since start. Short blocks must not shorten that in time.
+func (r *Reporter) hasAdvanced(start chainPosition, heightCount uint64) bool {
+	hasTimePassed := r.parent.System.Version < rules.FirstBlockTimeVersion || r.parent.Header.TimeMs >= start.parentTimeMs+heightCount*minHeightMs
+	return hasTimePassed && r.current.Height() >= start.height+heightCount
+}
+
 // failureWindow follows a failed turn of one proposer.
 type failureWindow struct {
-	failedHeight uint64
+	failedAt chainPosition
 	// The window is open until goodTurnCount reaches turnCount.
 	turnCount, goodTurnCount int
 }
@@ -78,8 +89,8 @@ type Reporter struct {
 	isLoaded bool
 	// unalignedHeight follows a late block, or a round that stalled or failed, after which the validators disagree on the cutoff.
 	unalignedHeight uint64
-	// No failure counts below warmHeight.
-	warmHeight     uint64
+	// startedAt is zero if this process began at the genesis. No failure counts within warmUpHeights after it.
+	startedAt      chainPosition
 	failureWindows map[*peers.Peer]failureWindow
 	// suspended holds the suspended validators of the current height.
 	suspended []*peers.Peer
@@ -96,7 +107,7 @@ func NewReporter(key votingkey.Key, registry *rules.Registry, pool *mempool.Pool
 // BeginHeight records that the child of parent is being decided, and logs the suspensions that begin or end.
 func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 	if r.parent == nil && parent.Header.Height > 0 {
-		r.warmHeight = current.Height() + warmUpHeights
+		r.startedAt = chainPosition{height: current.Height(), parentTimeMs: parent.Header.TimeMs}
 	}
 	r.parent, r.current = parent, current
 	previous := r.suspended
@@ -174,17 +185,17 @@ func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {
 
 // recordFailure reports proposer if isConclusive and load does not explain the failure, or if its failure window is open.
 func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) (effects effect.List) {
-	previous, height := r.failureWindows[proposer], r.current.Height()
-	if height < r.warmHeight {
+	previous, position := r.failureWindows[proposer], chainPosition{height: r.current.Height(), parentTimeMs: r.parent.Header.TimeMs}
+	if r.startedAt.height != 0 && !r.hasAdvanced(r.startedAt, warmUpHeights) {
 		return nil
 	}
 	isOpen := previous.goodTurnCount < previous.turnCount
-	if isConclusive && !r.isLoaded || isOpen && height >= previous.failedHeight+minFailureDistance {
+	if isConclusive && !r.isLoaded || isOpen && r.hasAdvanced(previous.failedAt, minFailureDistance) {
 		effects = r.submitReport(proposer, reason)
 	} else if isOpen {
 		return nil
 	}
-	r.failureWindows[proposer] = failureWindow{failedHeight: height, turnCount: min(windowGrowthFactor*max(1, previous.turnCount), maxWindowTurnCount)}
+	r.failureWindows[proposer] = failureWindow{failedAt: position, turnCount: min(windowGrowthFactor*max(1, previous.turnCount), maxWindowTurnCount)}
 	return effects
 }
 

@@ -94,8 +94,7 @@ func (s *simulation) injectRandomFault(r random) {
 // listNextProposers returns all hosts, beginning with the best-ranked proposers of the next height.
 func (s *simulation) listNextProposers() (ranked []*host) {
 	validators := s.ledger.system.Validators
-	suspended := s.ledger.system.Proposers.ListSuspended(validators, s.ledger.header.Height+1)
-	for index := range s.getElection().NewRanking(validators, s.ledger.header.Height+1, 0, suspended...).All {
+	for index := range s.getElection().RankProposers(s.ledger.system.GetMembership(), s.ledger.system.Proposers, s.ledger.header.Height+1, 0).All {
 		ranked = append(ranked, s.hostsByKey[validators.At(index).PublicKey]...)
 	}
 	return append(ranked, slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return getPower(validators, other) > 0 })...)
