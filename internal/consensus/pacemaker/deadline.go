@@ -91,7 +91,7 @@ func (p *Pacemaker) computeDeadline(progress BlockProgress) time.Duration {
 	}
 	deadline := max(max(p.GetCutoff(), p.round.replacedAt, timer.steppedAt)+p.computeTimeout(), p.getRelease4Deadline())
 	if !p.HasAttempt() {
-		deadline = max(deadline, p.round.latestCutoffAt)
+		deadline = max(deadline, p.round.latestCutoffAt, p.round.idle.latestAt+p.computeTimeout())
 	}
 	return min(deadline, max(p.computeLimit(p.getBudgetEnd()), timer.replyDueAt))
 }

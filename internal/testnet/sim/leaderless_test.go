@@ -55,7 +55,8 @@ func revealSupportLate(p *process, source *host, message wire.Message) bool {
 		}
 		precommit, prevote, certificate := sent.Ballot, sent.Ballot, s.completeCertificate(sent.Ballot)
 		precommit.Type, prevote.Round = protocol.VotePrecommit, 2
-		p.scheduleEvent(p.getAttackStream().drawDuration(0, 600*time.Millisecond), func() {
+		// Successive attacks cover every phase of the choice.
+		p.scheduleEvent(time.Duration(timeout.Height/8%12)*50*time.Millisecond, func() {
 			for _, ballot := range []protocol.Ballot{timeout.Ballot, precommit, prevote} {
 				revealed := wire.Vote{Vote: p.forgeVote(ballot)}
 				if ballot.Type == protocol.VoteTimeout {

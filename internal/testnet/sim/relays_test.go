@@ -86,7 +86,8 @@ func TestMessagesOfAHeightDoNotGrowWithTheSet(t *testing.T) {
 			p.genesisVersion, p.targetVersion, p.minRelease, p.isScripted = release.Number, release.Number, release.Number, true
 			p.blockInterval, p.regions = 100*time.Millisecond, newFleetRegionPlan(true, true)
 		})
-		s.runTicksUntil(3 * time.Second)
+		// Every validator probes its peers once after the start, until heartbeats acknowledge its third prevote.
+		s.runTicksUntil(5 * time.Second)
 		counts, startHeight := countMessages(s), s.ledger.header.Height
 		s.runTicksUntil(s.now + secondCount*time.Second)
 		t.requireNoViolation(s.result)
