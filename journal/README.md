@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [measured-deadline](measured-deadline.md): one timeout and a quorum of complaints, the standby proposer, the leaderless round and idle pacing.
 - [regions](regions.md): regions and the standby in the election, delays in block time, and what else counted blocks.
 - [remote-signer](remote-signer.md): the lock, epochs and typed requests of a signer in another process, and how its record moves.
 - [standby](standby.md): a replica for each role, parked sessions, and what a replaced node may still say.

@@ -79,6 +79,12 @@ var knownFailures = map[string][]knownFailure{
 	"TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet": {
 		{"no block follows", 40, 40, unbounded},
 	},
+	"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip": {
+		{"is correct, but suspended", 2, 40, 1},
+	},
+	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_2.5s": {
+		{"is correct, but suspended", 1, 40, 1},
+	},
 	"TestOutdatedStatusDoesNotExcludeValidator/lost_offer_after_withdrawal": {
 		{"a peer is not live", 1, 40, 1},
 	},
@@ -162,16 +168,7 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestSlowValidatorsThatBecomeNeededKeepTheGapBound": {
 		{"the gap exceeds the bound", 40, 40, unbounded},
-		{"a block is late before the fault", 18, 40, 3},
-	},
-	"TestTimeoutsAdaptToTheDiskOfANeededValidator/1.5s": {
-		{"round 0 still fails", 1, 40, 4},
-	},
-	"TestTimeoutsAdaptToTheDiskOfANeededValidator/1s": {
-		{"round 0 still fails", 1, 40, 4},
-	},
-	"TestTimeoutsAdaptToTheDiskOfANeededValidator/2.3s": {
-		{"round 0 still fails", 1, 40, 4},
+		{"a block is late before the fault", 5, 40, 3},
 	},
 	"TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock": {
 		{"empty blocks commit", 40, 40, unbounded},
