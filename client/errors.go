@@ -66,7 +66,7 @@ const maxRetryAfter = 5 * time.Second
 func decodeRefusal(message *nerovav1.Refusal) *protocol.Refusal {
 	return &protocol.Refusal{
 		Code: protocol.RefusalCode(message.GetCode()), Message: message.GetMessage(),
-		RetryAfter: min(time.Duration(message.GetRetryAfterMs())*time.Millisecond, maxRetryAfter),
+		RetryAfter: min(time.Duration(message.GetRetryAfterMs())*time.Millisecond, maxRetryAfter), IsTransactionSpecific: message.GetIsTransactionSpecific(),
 	}
 }
 

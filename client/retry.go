@@ -111,7 +111,9 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	case refusal.Code == protocol.RefusalUnknown, refusal.Code == protocol.RefusalPruned, refusal.Code == protocol.RefusalPermissionDenied:
 		s.excluded = append(s.excluded, e)
 	case refusal.Code == protocol.RefusalOverloaded:
-		a.stream.overloadedAt = now
+		if !refusal.IsTransactionSpecific {
+			a.stream.overloadedAt = now
+		}
 		d.handleOverload(s, e, refusal, now)
 	case refusal.Code == protocol.RefusalUnavailable:
 		d.handleUnavailability(s, e, refusal, now)
@@ -180,7 +182,9 @@ func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
 
 func (d *dispatcher) handleOverload(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
 	delay := cmp.Or(refusal.RetryAfter, d.config.computeBackoff())
-	if d.config.MaxOverloadRetries > 0 {
+	if refusal.IsTransactionSpecific {
+		s.retryAt = now.Add(delay)
+	} else if d.config.MaxOverloadRetries > 0 {
 		e.overload, e.overloadedUntil = refusal, now.Add(delay)
 	}
 	if s.overloadCount++; s.overloadCount > d.config.MaxOverloadRetries {

@@ -54,6 +54,8 @@ type Refusal struct {
 	Message string
 	// RetryAfter is the suggested delay before a retry, or zero.
 	RetryAfter time.Duration
+	// IsTransactionSpecific means that RetryAfter applies only to the refused transaction, and not to the node.
+	IsTransactionSpecific bool
 }
 
 // NewRefusal returns a Refusal with a formatted message.

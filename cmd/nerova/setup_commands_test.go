@@ -115,7 +115,8 @@ func TestInitProtectsAPublicAPIAndNeverOverwrites(t *testing.T) {
 	}
 	requireExitCode(t, exitSuccess, "token", "revoke", computeID(first))
 	list, _ := requireExitCode(t, exitSuccess, "token", "list")
-	require.Regexp(t, "^CLIENT +ID +SCOPES +EXPIRY +ACCOUNTS\nbank +"+computeID(second)+" +submit,read +2.*Z +all\noperator +[0-9a-f]+ +submit,read,monitor +never +all\n$", list)
+	require.Regexp(t, "^CLIENT +ID +SCOPES +EXPIRY +ACCOUNTS +RATE +FAILURE RATE\nbank +"+computeID(second)+" +submit,read +2.*Z +all +unlimited +100/s\n"+
+		"operator +[0-9a-f]+ +submit,read,monitor +never +all +unlimited +100/s\n$", list)
 	requireExitCode(t, exitSuccess, "token", "revoke", "bank")
 	requireExitCode(t, exitFailure, "token", "revoke", "bank")
 	requireExitCode(t, exitFailure, "token", "create", "bank", "--output", config.KeyPath(home))

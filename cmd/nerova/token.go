@@ -29,15 +29,15 @@ func newTokenCommand() *cobra.Command {
 		return printResult(revoke, map[string]int{"revoked_count": count}, func(w io.Writer) { fmt.Fprintf(w, "Revoked tokens:\t%d\n", count) })
 	})
 
-	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes, expiry and accounts of each token", Args: cobra.NoArgs}
+	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes, expiry, accounts and limits of each token", Args: cobra.NoArgs}
 	setTokenAction(list, func(path string, _ []string) error { return listTokens(list, path) })
 
 	command := &cobra.Command{
 		Use:   "token",
-		Short: "Create, revoke and list the tokens of API clients",
-		Long:  "Create, revoke and list the tokens of API clients. A running node applies a change within a second.",
+		Short: "Create, limit, revoke and list the tokens of API clients",
+		Long:  "Create, limit, revoke and list the tokens of API clients. A running node applies a change within a second.",
 	}
-	command.AddCommand(newTokenCreateCommand(), revoke, list)
+	command.AddCommand(newTokenCreateCommand(), newTokenLimitCommand(), revoke, list)
 	return command
 }
 
@@ -72,6 +72,7 @@ func newTokenCreateCommand() *cobra.Command {
 	scopeNames := flags.StringSlice("scope", []string{"submit"}, "permitted `scopes`: submit, read or monitor")
 	lifetime := flags.Duration("expires-in", defaultTokenLifetime, "lifetime of the token; with 0 it never expires")
 	accounts := flags.StringSlice("account", nil, "limit the token to these `addresses`, and hide every other account from it")
+	limit := addLimitFlags(command)
 	setTokenAction(command, func(path string, arguments []string) error {
 		scopes, err := credentials.ParseScopes(strings.Join(*scopeNames, ","))
 		grant := credentials.Grant{Client: arguments[0], Scopes: scopes}
@@ -88,12 +89,18 @@ func newTokenCreateCommand() *cobra.Command {
 				return newUsageError("--account: %w", err)
 			}
 		}
-		return createToken(command, path, grant, *outputPath)
+		return createToken(command, grant, *outputPath, func(token string) error {
+			if err := credentials.RegisterGrant(path, token, grant); err != nil || !limit.isChanged() {
+				return err
+			}
+			_, err := credentials.UpdateClientLimit(path, grant.Client, limit.applyChanges)
+			return err
+		})
 	})
 	return command
 }
 
-func createToken(command *cobra.Command, path string, grant credentials.Grant, outputPath string) error {
+func createToken(command *cobra.Command, grant credentials.Grant, outputPath string, register func(token string) error) error {
 	token := credentials.GenerateToken()
 	result := struct {
 		credentials.Grant
@@ -101,7 +108,7 @@ func createToken(command *cobra.Command, path string, grant credentials.Grant, o
 		TokenFile string `json:"token_file,omitempty"`
 	}{Grant: grant, TokenFile: outputPath}
 	if outputPath == "" {
-		if err := credentials.RegisterGrant(path, token, grant); err != nil {
+		if err := register(token); err != nil {
 			return err
 		}
 		result.Token = token
@@ -110,7 +117,7 @@ func createToken(command *cobra.Command, path string, grant credentials.Grant, o
 	if err := privilege.RunAsCaller(func() error { return credentials.SaveToken(outputPath, token) }); err != nil {
 		return err
 	}
-	if err := credentials.RegisterGrant(path, token, grant); err != nil {
+	if err := register(token); err != nil {
 		return errors.Join(err, privilege.RunAsCaller(func() error { return os.Remove(outputPath) }))
 	}
 	return printResult(command, result, func(w io.Writer) {
@@ -135,9 +142,10 @@ func listTokens(command *cobra.Command, path string) error {
 		return err
 	}
 	return errors.Join(err, printResult(command, entries, func(w io.Writer) {
-		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY\tACCOUNTS")
+		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY\tACCOUNTS\tRATE\tFAILURE RATE")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant), cmp.Or(entry.Accounts.String(), "all"))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant),
+				cmp.Or(entry.Accounts.String(), "all"), formatRate(entry.Limit.Rate), formatRate(entry.Limit.FailureRate))
 		}
 	}))
 }

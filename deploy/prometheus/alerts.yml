@@ -189,3 +189,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A client's last token expires within 30 days, or has expired.
+      # Ask the client why it sends more, or more failing, transactions than its limit. Raise that with
+      # `nerova token limit`, or revoke its tokens. See docs/access.md.
+      - alert: NerovaClientLimited
+        expr: rate(nerova_api_limited_transactions_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A client keeps exceeding its limit of transactions or of failing transactions.

@@ -295,6 +295,18 @@ tests:
           - exp_labels: {job: nerova, instance: firing-1, client: bank, severity: warning}
             exp_annotations: {summary: "A client's last token expires within 30 days, or has expired."}
 
+  # Quiet: one burst.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_api_limited_transactions_total{job="nerova", instance="firing-1", client="bank", limit="failure_rate"}', values: '0+600x30'}
+      - {series: 'nerova_api_limited_transactions_total{job="nerova", instance="quiet-1", client="bank", limit="rate"}', values: '0x27 50000x2'}
+    alert_rule_test:
+      - alertname: NerovaClientLimited
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, client: bank, limit: failure_rate, severity: warning}
+            exp_annotations: {summary: "A client keeps exceeding its limit of transactions or of failing transactions."}
+
   # Quiet: an archive restarts.
   - interval: 1m
     input_series:

@@ -104,7 +104,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 	if len(entries) == 0 {
 		return
 	}
-	admissions, err := n.chain.Registry().Admit(head.System, state, transactions)
+	admissions, err := n.chain.Registry().AdmitAndPredict(head.System, state, &head.Header, transactions)
 	isRefused := func(admission rules.Admission) bool { return admission.Refusal != nil }
 	if minRefusalHeight > head.Header.Height && slices.ContainsFunc(admissions, isRefused) {
 		if err = n.WaitForHeight(n.loop.lifetime, minRefusalHeight); err == nil {
@@ -116,20 +116,37 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 	if options.Sequencer != nil {
 		options.Sequencer.WaitForEarlierBatches()
 	}
-	growth := growthCharger{options: options, isPending: n.pool.Contains}
+	growth := growthCharger{options: options}
 	for position, entry := range entries {
 		if err != nil {
 			entry.Refusal = convertToRefusal(err)
 		} else if entry.Refusal = admissions[position].Refusal; entry.Refusal == nil {
-			entry.Refusal = growth.chargeTransaction(entry.id, admissions[position].Growth)
-		}
-		if entry.Refusal == nil && options.ChargeCopy != nil && n.pool.Contains(entry.id) {
-			options.ChargeCopy(entry.CheckedSignatureCount)
+			entry.Refusal = n.chargeClient(entry, admissions[position], &growth)
 		}
 		if entry.Refusal == nil && n.pool.AddWithPriority(entry.transaction, entry.hints, options.HasPriority) != nil {
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}
+}
+
+// chargeClient charges only the CPU time for a copy of a pending transaction.
+func (n *Node) chargeClient(entry *submission, admission rules.Admission, growth *growthCharger) *protocol.Refusal {
+	options := &growth.options
+	if n.pool.Contains(entry.id) {
+		if options.ChargeCopy != nil {
+			options.ChargeCopy(entry.CheckedSignatureCount)
+		}
+		return nil
+	}
+	if options.ChargeUsage != nil {
+		usage := nodeinfo.Usage{
+			Transaction: entry.transaction, ExpectedResult: admission.ExpectedResult, NewEntryCount: admission.Growth.FundedCount + admission.Growth.UnfundedCount,
+		}
+		if refusal := options.ChargeUsage(entry.Index, usage); refusal != nil {
+			return refusal
+		}
+	}
+	return growth.chargeTransaction(admission.Growth)
 }
 
 // repeatAdmission decides the undecided entries by the latest block. Receipts leave before

@@ -10,18 +10,16 @@ import (
 
 // growthCharger charges the new state entries of one batch to its client.
 type growthCharger struct {
-	options   nodeinfo.SubmitOptions
-	isPending func(protocol.TransactionID) bool
+	options nodeinfo.SubmitOptions
 	// firstRefusal also applies to later transactions with shared entries, which may be unpaid.
 	firstRefusal *protocol.Refusal
 }
 
-// chargeTransaction charges nothing for a copy of a pending transaction.
-func (g *growthCharger) chargeTransaction(id protocol.TransactionID, growth rules.Growth) *protocol.Refusal {
+func (g *growthCharger) chargeTransaction(growth rules.Growth) *protocol.Refusal {
 	if g.options.IsFundedGrowthCharged {
 		growth = rules.Growth{UnfundedCount: growth.UnfundedCount}
 	}
-	if g.options.ChargeGrowth == nil || growth == (rules.Growth{}) || g.isPending(id) {
+	if g.options.ChargeGrowth == nil || growth == (rules.Growth{}) {
 		return nil
 	}
 	if growth.SharedCount > 0 && g.firstRefusal != nil {

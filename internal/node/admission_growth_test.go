@@ -18,10 +18,9 @@ func TestRefusalsOfALimitedTokenDoNotShowWhetherARecipientIsNew(t *testing.T) {
 			return protocol.NewRefusal(protocol.RefusalOverloaded, "no unfunded entry remains")
 		}
 		charger := growthCharger{
-			options:   nodeinfo.SubmitOptions{ChargeGrowth: chargeGrowth, IsFundedGrowthCharged: isLimited},
-			isPending: func(protocol.TransactionID) bool { return false },
+			options: nodeinfo.SubmitOptions{ChargeGrowth: chargeGrowth, IsFundedGrowthCharged: isLimited},
 		}
-		require.NotNil(t, charger.chargeTransaction(protocol.TransactionID{1}, rules.Growth{FundedCount: 1, UnfundedCount: 1}))
-		require.Equal(t, isLimited, charger.chargeTransaction(protocol.TransactionID{2}, rules.Growth{SharedCount: 1}) == nil)
+		require.NotNil(t, charger.chargeTransaction(rules.Growth{FundedCount: 1, UnfundedCount: 1}))
+		require.Equal(t, isLimited, charger.chargeTransaction(rules.Growth{SharedCount: 1}) == nil)
 	}
 }

@@ -13,6 +13,8 @@ type SubmitOptions struct {
 	HasPriority bool
 	// MaxBlockTimeMs, unless 0, is the time of the last block whose state may admit the batch.
 	MaxBlockTimeMs uint64
+	// ChargeUsage, unless nil, may refuse the entry at index before ChargeGrowth. It is not called for a copy of a pending transaction.
+	ChargeUsage func(index int, usage Usage) *protocol.Refusal
 	// ChargeGrowth, unless nil, may refuse a transaction for the state entries that
 	// it would create. rules.Growth defines the counts.
 	ChargeGrowth func(fundedCount, unfundedCount int) *protocol.Refusal
@@ -24,6 +26,15 @@ type SubmitOptions struct {
 	ChargeCopy func(signatureCount int)
 	// Sequencer, unless nil, orders this batch among concurrent ones.
 	Sequencer AdmissionSequencer
+}
+
+// Usage is what admission expects of a transaction.
+type Usage struct {
+	Transaction *protocol.Transaction
+	// ExpectedResult is that of rules.Admission.
+	ExpectedResult protocol.ResultCode
+	// NewEntryCount is the number of permanent state entries that a success would create.
+	NewEntryCount int
 }
 
 // AdmissionSequencer lets the state reads of consecutive batches overlap, which may wait for the disk.

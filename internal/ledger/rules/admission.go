@@ -30,12 +30,20 @@ type Growth struct {
 type Admission struct {
 	Refusal *protocol.Refusal
 	Growth  Growth
+	// ExpectedResult is the result of the transaction alone in the next block. It is never a failure
+	// for governance, and may miss one that depends on a payment record.
+	ExpectedResult protocol.ResultCode
 }
 
 // Admit applies Check and the admission policy to each transaction. Without
 // fees, the policy is what keeps keys that hold nothing from filling blocks with
 // failure receipts, and the state with entries.
 func (r *Registry) Admit(system *System, reader StateReader, transactions []*protocol.Transaction) ([]Admission, error) {
+	return r.admitTransactions(system, reader, transactions, nil, true)
+}
+
+// admitTransactions predicts results unless parent is nil.
+func (r *Registry) admitTransactions(system *System, reader StateReader, transactions []*protocol.Transaction, parent *protocol.Header, reducesReads bool) ([]Admission, error) {
 	admissions := make([]Admission, len(transactions))
 	steps := make([]step, len(transactions))
 	definition, err := r.findDefinition(system)
@@ -43,7 +51,7 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 		return slices.Repeat([]Admission{{Refusal: protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)}}, len(transactions)), nil
 	}
 	reduce := func(index int, instruction Instruction) Instruction {
-		if reducer, isReducer := instruction.(AdmissionReducer); isReducer {
+		if reducer, isReducer := instruction.(AdmissionReducer); isReducer && reducesReads {
 			instruction, admissions[index].Growth = reducer.ReduceForAdmission()
 		}
 		return instruction
@@ -63,15 +71,22 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 		return nil, fmt.Errorf("read state for admission: %w", err)
 	}
 	countedKeys := make(map[protocol.Hash]bool)
+	var results *predictor
+	if parent != nil {
+		results = definition.newPredictor(system, parent)
+	}
 	for index, step := range steps {
 		admission, stepValues := &admissions[index], values[:len(step.keys)]
 		if values = values[len(step.keys):]; admission.Refusal != nil {
 			continue
 		}
-		if admission.Refusal = step.instruction.Admit(system, stepValues); admission.Refusal == nil {
-			admission.Growth.addPrediction(system, step, stepValues, countedKeys)
-		} else {
+		if admission.Refusal = step.instruction.Admit(system, stepValues); admission.Refusal != nil {
 			admission.Growth = Growth{}
+			continue
+		}
+		admission.Growth.addPrediction(system, step, stepValues, countedKeys)
+		if results != nil && !IsSystemTransaction(transactions[index]) {
+			admission.ExpectedResult = results.predictResult(step, stepValues)
 		}
 	}
 	return admissions, nil

@@ -120,11 +120,11 @@ func (a *authenticator) loadTokens() error {
 	a.loadMutex.Lock()
 	defer a.loadMutex.Unlock()
 	grants, err := a.file.loadGrants()
-	a.replaceCredentials(grants)
+	a.replaceCredentials(grants, a.file.limits)
 	return err
 }
 
-func (a *authenticator) replaceCredentials(grants map[protocol.Hash]credentials.Grant) {
+func (a *authenticator) replaceCredentials(grants map[protocol.Hash]credentials.Grant, limits map[string]credentials.ClientLimit) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for hash, existing := range a.credentials {
@@ -143,6 +143,9 @@ func (a *authenticator) replaceCredentials(grants map[protocol.Hash]credentials.
 			added.validity, added.revoke = context.WithCancelCause(context.Background())
 			a.credentials[hash] = added
 		}
+	}
+	for clientName, quota := range a.quotas {
+		quota.usage.setLimit(limits[clientName])
 	}
 }
 

@@ -45,7 +45,7 @@ func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
 	return &nerovav1.Refusal{
 		Code: string(refusal.Code), Message: sanitizeMessage(refusal.Message),
 		IsRetryable: refusal.Code.IsRetryable(), RetryAfterMs: uint32(refusal.RetryAfter.Milliseconds()),
-		IsOutcomeOpen: refusal.Code.LeavesOutcomeOpen(),
+		IsOutcomeOpen: refusal.Code.LeavesOutcomeOpen(), IsTransactionSpecific: refusal.IsTransactionSpecific,
 	}
 }
 

@@ -32,9 +32,14 @@ func (t *tracker) computeShare(inFlightCount int) int {
 func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome), maxBlockTimeMs uint64, ticket *admissionTicket, chargeCopy func(int)) (cancel func()) {
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
-	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{
+	charges := t.quota.usage.beginBatch(len(encoded))
+	chargeAndDeliver := func(outcomes []nodeinfo.Outcome) {
+		charges.chargeOutcomes(outcomes)
+		deliver(outcomes)
+	}
+	return t.backend.Submit(encoded, chargeAndDeliver, nodeinfo.SubmitOptions{
 		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.submissions.bulk.debt.allowBlockLoad, Sequencer: ticket,
-		ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(), ChargeCopy: chargeCopy,
+		ChargeUsage: charges.chargeAdmission, ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(), ChargeCopy: chargeCopy,
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 
 func TestEachNewTokenIsAcceptedAtOnce(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
-	a, err := newAuthenticator(path, func() *quota { return nil }, slog.New(slog.DiscardHandler))
+	a, err := newAuthenticator(path, func() *quota { return new(quota) }, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	for _, token := range []string{"first", "second", "third"} {
 		request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}

@@ -34,9 +34,14 @@ var (
 	tokenExpiryMetric       = prometheus.NewDesc("nerova_api_token_expiry_timestamp_seconds", "First expiry of a token that has no successor.", []string{"client"}, nil)
 	memoryMetric            = prometheus.NewDesc("nerova_api_memory_bytes", "Memory that is charged to a client.", []string{"client"}, nil)
 	connectionsMetric       = prometheus.NewDesc("nerova_api_connections", "Connections of a client.", []string{"client"}, nil)
+
+	committedMetric     = prometheus.NewDesc("nerova_api_transactions_total", "Committed transactions that this node admitted for a client.", []string{"client", "outcome"}, nil)
+	committedSizeMetric = prometheus.NewDesc("nerova_api_transaction_bytes_total", "Size of a client's committed transactions.", []string{"client"}, nil)
+	newEntryMetric      = prometheus.NewDesc("nerova_api_new_state_entries_total", "Permanent state entries that admission expected of a client's successful transactions.", []string{"client"}, nil)
+	limitedMetric       = prometheus.NewDesc("nerova_api_limited_transactions_total", "Transactions that were refused for a limit of their client.", []string{"client", "limit"}, nil)
 )
 
-// GetMetrics returns the gauges of this server.
+// GetMetrics returns the metrics of this server.
 func (s *Server) GetMetrics() prometheus.Gatherer {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(serverCollector{s})
@@ -53,12 +58,24 @@ func (c serverCollector) Collect(output chan<- prometheus.Metric) {
 	writeGauge := func(metric *prometheus.Desc, value int64, labels ...string) {
 		output <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
 	}
+	writeCounter := func(metric *prometheus.Desc, value uint64, labels ...string) {
+		output <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(value), labels...)
+	}
 	if certificate := c.server.reloader.certificate.Load(); certificate != nil {
 		writeGauge(certificateExpiryMetric, certificate.Leaf.NotAfter.Unix())
 	}
 	for clientName, quota := range c.server.authenticator.listQuotas() {
 		writeGauge(memoryMetric, int64(quota.memory.getUsed()), clientName)
 		writeGauge(connectionsMetric, int64(quota.connections.getUsed()), clientName)
+		totals := quota.usage.getTotals()
+		writeCounter(committedSizeMetric, totals.committedSize, clientName)
+		writeCounter(newEntryMetric, totals.newEntryCount, clientName)
+		for class, count := range totals.committedCounts {
+			writeCounter(committedMetric, count, clientName, outcomeClassNames[class])
+		}
+		for kind, count := range totals.refusedCounts {
+			writeCounter(limitedMetric, count, clientName, limitKindNames[kind])
+		}
 	}
 	for clientName, expiry := range c.server.authenticator.listExpiries() {
 		writeGauge(tokenExpiryMetric, expiry.Unix(), clientName)

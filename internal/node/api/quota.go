@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/protocol"
 )
 
@@ -22,6 +23,7 @@ type quota struct {
 	// submissions admit transactions, and lookups admit IDs.
 	submissions, lookups admissionLanes
 	heartbeatDebt        *cpuDebt
+	usage                usageMeter
 	// reservedCount is the number of transactions that are in flight but not admitted yet.
 	reservedCount atomic.Int64
 }
@@ -30,6 +32,7 @@ func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiters) *quo
 	reads := cpu.newReadShares(limits.MaxParallelism)
 	cpuShare := reads[bulkReads].cpu
 	return &quota{
+		usage:  usageMeter{limit: credentials.ClientLimit{}.ApplyDefaults()},
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		blockLookups: nonblockingSemaphore{limit: limits.MaxBlockStreams},

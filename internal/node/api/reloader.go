@@ -16,6 +16,8 @@ const (
 	reloadInterval = time.Second
 	// expiryWarningPeriod matches the alerts in deploy/prometheus.
 	expiryWarningPeriod = 30 * 24 * time.Hour
+	// limitQuietPeriod without a refusal ends the condition that a client exceeds a limit.
+	limitQuietPeriod = 10 * time.Minute
 	// logRepeatInterval is the time between the log entries of a lasting condition.
 	logRepeatInterval = 24 * time.Hour
 )
@@ -76,6 +78,13 @@ func (r *reloader) reloadFiles() {
 	}
 	for _, grant := range r.authenticator.listExpiringGrants() {
 		r.logExpiry("client token", grant.Expiry, "client", grant.Client, "remedy", "nerova token create")
+	}
+	for clientName, quota := range r.authenticator.listQuotas() {
+		for kind, refusedAt := range quota.usage.getTotals().refusedAt {
+			if time.Since(refusedAt) < limitQuietPeriod {
+				r.logCondition(r.logger.Warn, "client exceeds its limit", "client", clientName, "limit", limitKindNames[kind], "remedy", "nerova token limit")
+			}
+		}
 	}
 }
 

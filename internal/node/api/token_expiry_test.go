@@ -23,7 +23,7 @@ func TestTokenForOtherAccountsDoesNotHideAnExpiry(t *testing.T) {
 	}
 	var log strings.Builder
 	logger := slog.New(slog.NewTextHandler(&log, nil))
-	a, err := newAuthenticator(path, func() *quota { return nil }, logger)
+	a, err := newAuthenticator(path, func() *quota { return new(quota) }, logger)
 	require.NoError(t, err)
 	require.WithinDuration(t, now.Add(time.Hour), a.listExpiries()["bank"], 0)
 	(&reloader{authenticator: a, logger: logger}).reloadFiles()

@@ -17,6 +17,8 @@ type tokensFile struct {
 	// info describes the file as it was before grants were read. It is nil without grants.
 	info   fs.FileInfo
 	grants map[protocol.Hash]credentials.Grant
+	// limits are those of the last successful read.
+	limits map[string]credentials.ClientLimit
 }
 
 // loadGrants returns the grants that apply now, also with an error. They are the
@@ -34,7 +36,10 @@ func (f *tokensFile) loadGrants() (map[protocol.Hash]credentials.Grant, error) {
 	switch {
 	case err == nil:
 		f.info = info
-		f.grants, err = credentials.ParseTokens(string(text))
+		var grantsError, limitsError error
+		f.grants, grantsError = credentials.ParseTokens(string(text))
+		f.limits, limitsError = credentials.ParseClientLimits(string(text))
+		err = errors.Join(grantsError, limitsError)
 	case !isSameFileVersion(info, f.info):
 		f.info, f.grants = nil, nil
 	}

@@ -57,6 +57,8 @@ func SaveToken(path, token string) error {
 type TokenEntry struct {
 	Grant
 	ID string `json:"id"`
+	// Limit is that of the client, with its defaults.
+	Limit ClientLimit `json:"limit"`
 }
 
 // ListTokens returns the tokens of the file at path, sorted by client name. With
@@ -68,12 +70,13 @@ func ListTokens(path string) ([]TokenEntry, error) {
 		return nil, err
 	}
 	grants, err := ParseTokens(string(text))
+	limits, limitsError := ParseClientLimits(string(text))
 	entries := []TokenEntry{}
 	for hash, grant := range grants {
-		entries = append(entries, TokenEntry{Grant: grant, ID: FormatTokenID(hash)})
+		entries = append(entries, TokenEntry{Grant: grant, ID: FormatTokenID(hash), Limit: limits[grant.Client].ApplyDefaults()})
 	}
 	slices.SortFunc(entries, func(a, b TokenEntry) int { return cmp.Or(cmp.Compare(a.Client, b.Client), cmp.Compare(a.ID, b.ID)) })
-	return entries, err
+	return entries, errors.Join(err, limitsError)
 }
 
 // RevokeTokens durably removes the tokens whose client name or ID is selector,

@@ -953,8 +953,10 @@ type Refusal struct {
 	// For a transaction: the refusal depends on this node or its state, so an earlier
 	// submission may have executed or may still execute. Submit the same bytes again.
 	IsOutcomeOpen bool `protobuf:"varint,9,opt,name=is_outcome_open,json=isOutcomeOpen,proto3" json:"is_outcome_open,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For "overloaded": retry_after_ms applies only to this transaction. Keep sending the others.
+	IsTransactionSpecific bool `protobuf:"varint,10,opt,name=is_transaction_specific,json=isTransactionSpecific,proto3" json:"is_transaction_specific,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -1050,6 +1052,13 @@ func (x *Refusal) GetIsOutcomeOpen() bool {
 	return false
 }
 
+func (x *Refusal) GetIsTransactionSpecific() bool {
+	if x != nil {
+		return x.IsTransactionSpecific
+	}
+	return false
+}
+
 var File_nerova_v1_submission_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_submission_proto_rawDesc = "" +
@@ -1120,7 +1129,7 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12%\n" +
 	"\x0etransaction_id\x18\x05 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vresult_code\x18\x06 \x01(\tR\n" +
-	"resultCode\"\xb0\x02\n" +
+	"resultCode\"\xe8\x02\n" +
 	"\aRefusal\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\x04R\n" +
 	"entryIndex\x12\x12\n" +
@@ -1132,7 +1141,9 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"nodeHeight\x12!\n" +
 	"\fwas_admitted\x18\a \x01(\bR\vwasAdmitted\x12!\n" +
 	"\frepeat_count\x18\b \x01(\rR\vrepeatCount\x12&\n" +
-	"\x0fis_outcome_open\x18\t \x01(\bR\risOutcomeOpenB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
+	"\x0fis_outcome_open\x18\t \x01(\bR\risOutcomeOpen\x126\n" +
+	"\x17is_transaction_specific\x18\n" +
+	" \x01(\bR\x15isTransactionSpecificB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_submission_proto_rawDescOnce sync.Once
