@@ -29,9 +29,10 @@ Five validators, each a pair, ran in five regions on one machine, with the refer
 |---|---|---|---|---|---|---|
 | 1 s, segments | 0, 0, 0, 0, 0 | 1.61 s | 0, 0, 0 | 1 | 0 | 1.84 s |
 | 1 s, lanes | 0, 0, 0, 0, 0 | 1.63 s | 1, 0, 0 | 1 | 0 | 1.92 s |
+| 1 s, lanes, a later build | 0, 0, 0, 0, 0 | 1.47 s | 0, 0, 0 | 1 | 0 | 1.92 s |
 | 250 ms, promotions on segments and kills on lanes | 1, 1, 0, 0, 3 | 1.66 s | 2, 9, 1 | 8 | 0 | 1.07 s |
 
-Short blocks miss the aim. The roles change within 3 ms of a grant, and within 0.25 s of a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. We suspect TCP's slow start, and did not measure that apart. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
+Short blocks miss the aim. The roles change within 5 ms of a grant, and about 0.25 s after a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. We suspect TCP's slow start, and did not measure that apart. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
 
 ## Wrong guesses
 
@@ -39,6 +40,7 @@ Short blocks miss the aim. The roles change within 3 ms of a grant, and within 0
 - The first availability that outlasted a switch was taken at the switch. But the peers close the old node's sessions before it hears of the grant, so it had already refused clients.
 - A report of a duplicate key that waited for its poll could arrive after the session had opened, and then never ended. One of 96 random schedules found it.
 - A second replica executes the same block again. The chain kept an early execution of the child on the first result, and stopped the node at the next commit. Two of 96 schedules found it.
+- Two processes that dial each other at once negotiate a second session a tick later. After an activation, it displaced the first, or took the gap that the predecessor left.
 
 ## Open
 

@@ -112,12 +112,10 @@ func (s *session) leadsToActiveNode() bool {
 
 // findRival returns the session that s conflicts with, or nil. It requires t.mutex.
 func (t *Transport) findRival(s *session) *session {
-	if !s.isParked() {
-		return t.sessions[s.peerKey]
-	}
-	for _, parked := range t.parked[s.peerKey] {
-		if parked.getRemoteProcessID() == s.getRemoteProcessID() {
-			return parked
+	// An activated session is still among the parked ones while its predecessor ends, and then takes precedence.
+	for _, other := range append(slices.Clone(t.parked[s.peerKey]), t.sessions[s.peerKey]) {
+		if other != nil && (other.getRemoteProcessID() == s.getRemoteProcessID() || (!other.isParked() && !s.isParked())) {
+			return other
 		}
 	}
 	return nil

@@ -32,7 +32,8 @@ func (n *testNode) asValidator() []Peer {
 func startPairAndPeer(t *testing.T) (active, standby, peer *testNode) {
 	active, standby = startPartners(t)
 	peer = startNode(t, withStandbyCapability)
-	peer.SetPeers(active.asValidator())
+	// The peer does not dial. The second of two simultaneous dials is refused a tick later, and until then can briefly replace a session that ends.
+	peer.SetPeers([]Peer{{PublicKey: active.publicKey, IsValidator: true}})
 	active.SetPeers(peer.asValidator())
 	standby.SetPeers(peer.asValidator())
 	waitForBothSides(active, peer, true)
