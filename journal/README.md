@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [lanes-on-the-fleet](lanes-on-the-fleet.md): the data plane and short blocks of version 6 on 150 machines.
 - [measured-deadline](measured-deadline.md): one timeout and a quorum of complaints, the standby proposer, the leaderless round and idle pacing.
 - [regions](regions.md): regions and the standby in the election, delays in block time, and what else counted blocks.
 - [client-usage](client-usage.md): a budget for failing transactions that lets valid payments pass.
