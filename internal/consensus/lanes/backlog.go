@@ -23,6 +23,8 @@ type backlog struct {
 	units   int
 	// drained does not decay between echoes, so a failed round does not lower it.
 	drained meter
+	// recentlyDrained covers creditPeriod, and so follows a step in the load sooner.
+	recentlyDrained meter
 	// The backlog is limited from limitedSince to limitedUntil. Until faultyUntil it may reach a multiple of drainedBeforeFault.
 	limitedSince, limitedUntil, faultyUntil time.Duration
 	hasCommitSinceFault                     bool
@@ -40,6 +42,11 @@ func (b *backlog) removeEntry(left *entry) {
 }
 
 // getWait ignores the transactions that an owner has failed, whose wait is no sign of overload.
+func (b *backlog) recordEchoes(now time.Duration, units int) {
+	b.drained.add(now, drainPeriod, units)
+	b.recentlyDrained.add(now, creditPeriod, units)
+}
+
 func (b *backlog) getWait(now time.Duration) time.Duration {
 	for len(b.entries) > 0 && (b.entries[0].wasEchoed || b.entries[0].failureCount > 0) {
 		b.entries[0], b.entries = nil, b.entries[1:]
@@ -76,6 +83,10 @@ func (b *backlog) countFreeUnits(now time.Duration, burstUnits, shareUnits int) 
 		limit = 0
 	} else if now < b.limitedUntil {
 		limit = max(minUnits, int(b.drained.sum))
+		// A backlog also forms while the credit grows after a step, which drained does not show yet.
+		if now < b.limitedSince+maxWait {
+			limit = max(limit, int(b.recentlyDrained.sum*float64(drainPeriod)/float64(creditPeriod)))
+		}
 	}
 	if now < b.faultyUntil {
 		limit = max(limit, max(minUnits, b.drainedBeforeFault)*int(faultDuration/drainPeriod))

@@ -93,7 +93,7 @@ func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) e
 	}
 	used.unechoedUnits, used.progressAt = used.unechoedUnits-units, now
 	o.echoedByRegion[held.ownership.getRegion()].add(now, creditPeriod, units)
-	o.backlog.drained.add(now, drainPeriod, units)
+	o.backlog.recordEchoes(now, units)
 	return effect.List{effect.Observe{Stage: effect.StageLaneEntry, Duration: now - admittedAt}}
 }
 

@@ -66,3 +66,24 @@ func TestLanesSettlePaymentsOfEveryNodeAcrossAChangeOfTheSet(t *testing.T) {
 		requireLess(t, load.computeP99(0), 2500*time.Millisecond, "p99 exceeds the limit")
 	})
 }
+
+// A distant origin needs several round trips until its credit covers the load.
+func TestStepInTheLoadOfOneOriginIsNotRefused(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		load := offerLoad(newLoadedScenario(t, 7, release.Number, 5*time.Second), 3000)
+		load.entryHosts = load.entryHosts[:1]
+		load.requireSettlement(t, 2500*time.Millisecond)
+	})
+}
+
+// Batches, forwards and requests pass through tunnels.
+func TestLanesKeepReceiptsFastInARing(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 4, func(p *plan) {
+			p.genesisVersion, p.targetVersion, p.minRelease, p.faultsEndAt = lastSegmentVersion, release.Number, release.Number, cutAt+40*time.Second
+		})
+		s.scheduleAt(cutAt, func() { require.True(t, s.hasLanes()) })
+		s.scheduleCut(cutAt, isOutsideRing, false)
+		requireLess(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
+	})
+}

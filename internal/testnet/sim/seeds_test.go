@@ -169,6 +169,9 @@ func (t *seededTest) newSimulation(seed uint64, plan plan) *simulation {
 		plan.genesisVersion, plan.targetVersion = min(plan.genesisVersion, lastSegmentVersion), min(plan.targetVersion, lastSegmentVersion)
 		plan.minRelease = release.Number
 	} else if *forcesLanes {
+		if plan.minRelease >= plan.targetVersion {
+			plan.minRelease = release.Number // No host restarts for an upgrade.
+		}
 		plan.genesisVersion, plan.targetVersion = release.Number-min(1, plan.targetVersion-plan.genesisVersion), release.Number
 	}
 	if *isTraced {
