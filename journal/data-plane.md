@@ -41,7 +41,23 @@ A follower sees no batches. It limits admission once what was pending 3 s ago ha
 - **Sparse flushes.** At 1,000 tx/s a batch of 25 ms held six transfers, and headers and packets were a quarter of the bytes. Only the last flushes before a cutoff affect latency, so below 6,000 tx/s origins flush every 100 ms until the last 100 ms.
 - **A failed round is weak evidence.** When lost prevotes failed every other height, halving the limit took it to 500 units on one seed, with 7,783 refusals and 2.8 executions for each transfer. A single failure now limits only the later rounds of its height, and that seed has no refusal and 1.5 executions.
 
+## Whole nodes
+
+[Performance](../docs/performance.md#narrow-and-lossy-links) has the runs of 25 processes at 10,000 tx/s. The limit for their round trips is a p99 of 1.28 s, and links of 100 and 50 Mbit/s came within 0.11 and 0.16 s of it. Under 1% loss, half of the validators had the payload 34 ms after the proposal instead of 4, and the rest of the delay came from votes.
+
+As first integrated, lanes collapsed under overload on real links, which neither simulation had shown. 15 processes at 50 Mbit/s committed 7,300 of 45,000 tx/s, with four failed rounds and an accepted p99 of 27 s. [Lanes](lanes.md) has the causes and the repair.
+
+A step from nothing to 3,000 tx/s at one distant origin was refused 1,620 times in the simulator. Its credit needs several round trips to grow, and the rate of the last second lagged. For the first 2 s of a backlog, the limit now follows the rate of the last 300 ms.
+
 ## What remains
+
+`go test ./internal/testnet/sim -lanes` runs the scenarios of earlier versions on lanes. Apart from those that inspect segments, these failed:
+
+- `TestSlowQuorumKeepsItsThroughput`: half of 3,000 tx/s is refused. The scenario adds 400 ms of latency that the measured round trips lack, so I suspect that owners take it for queueing.
+- `TestBacklogOfAnOutageSettlesWithoutRefusals`: lanes refuse payments after 3 s of an outage, where segments queue 20 s of them.
+- Two scenarios of a needed validator on a link of 1 Mbit/s or less missed their limits on two of four seeds, and stay at version 5. Owners pace by the median relay, and so ignore that validator.
+
+Other weak points:
 
 - Under processor overload, the windows of standbys, proposers and the previous term add up to several blocks, and a block takes equally from each lane. The longest lane then waits over 10 s on seeds that begin with two failed rounds. One window for all lanes, or taking the oldest batches first, should end that.
 - A failed round's execution is discarded. The next proposer could begin with the same ranges, and validators could keep that execution as a prefix.
