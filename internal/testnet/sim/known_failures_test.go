@@ -173,10 +173,6 @@ var knownFailures = map[string][]knownFailure{
 	"TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock": {
 		{"empty blocks commit", 40, 40, unbounded},
 	},
-	"TestValidatorRejoinsOverALinkThatSufficesForVoting": {
-		{"the validator stays behind", 40, 40, unbounded},
-		{"the validator lags before its restart", 8, 40, 6},
-	},
 	"TestVerySlowLinkKeepsTheGapBound": {
 		{"the throughput is too low", 10, 52, 3800},
 	},
