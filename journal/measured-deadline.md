@@ -46,6 +46,8 @@ The pause with short blocks misses the goal of 2 s there; its p99.9 is 1.65 s. N
 | Up to 900 ms for a proposer whose last turn was slow | `TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip` | 6 of 40 | 0 of 40 on segments, and 2 of 40 on lanes |
 | Idle pacing at 100 ms | `TestIdleNetworkMakesOneBlockASecond` | | One block a second; a payment commits within 0.35 to 0.65 s |
 
+A soak of 340 new seeds had no violation, and a longest block gap of 4.15 s.
+
 ## The leaderless round
 
 Choosing between the empty and a certified block is Byzantine agreement, so any single threshold can be split. Counting prevotes, precommits or the timeouts that carry a certificate only moves the threshold. The rule in `leaderless.go` is the signature chain of Dolev and Strong for one fault, made of votes that exist anyway: a precommit is the first signature, and a prevote the second. The voting rules did not change. `model/leaderless.pml` checks it in 1.5 million states, and five mutants fail.
