@@ -32,6 +32,8 @@ Five validators, each a pair, ran in five regions on one machine, with the refer
 | 1 s, lanes, a later build | 0, 0, 0, 0, 0 | 1.47 s | 0, 0, 0 | 1 | 0 | 1.92 s |
 | 250 ms, promotions on segments and kills on lanes | 1, 1, 0, 0, 3 | 1.66 s | 2, 9, 1 | 8 | 0 | 1.07 s |
 
+Four validators on loopback went from version 5 to 6 through their standbys with no missed vote at 1,000 tx/s. A run at 3,000 tx/s on three cores reported one, whose logs were not kept. The runner then restarted the old node before it had read its last timelines, which can hide a precommit. It now waits, and two further runs missed none.
+
 Short blocks miss the aim. The roles change within 5 ms of a grant, and about 0.25 s after a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. We suspect TCP's slow start, and did not measure that apart. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
 
 ## Wrong guesses

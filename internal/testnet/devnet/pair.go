@@ -236,6 +236,8 @@ func (p *pair) promote(standby *validator, event scenario.Event) error {
 	if current, _ := standby.getPartner().getProcess(); event.Release == 0 || current == nil {
 		return nil
 	}
+	// The timelines of the old node may be the only evidence of its last precommits, and end with its process.
+	time.Sleep(scrapeInterval + convergenceInterval)
 	// The validator signals readiness only once both nodes have the release.
 	return standby.getPartner().installRelease(event)
 }
