@@ -21,11 +21,16 @@ func (r *Replica) requestSignature(entry signing.Entry) {
 
 // advanceSigning sends the signer its next request, unless one is in flight.
 func (r *Replica) advanceSigning() {
+	view := r.current
 	if r.signing.CanStartRequest() {
 		r.signing.DropWaiting(r.isBallotObsolete)
 		r.lockAhead()
+		// Late votes belong to the head's height, at which this validator may have had another index.
+		if last, found := r.signing.FindLastWaiting(); found {
+			view = r.findHeight(last.Height).current
+		}
 	}
-	if request, found := r.signing.TakeRequest(r.now(), uint16(r.current.SelfIndex())); found {
+	if request, found := r.signing.TakeRequest(r.now(), uint16(view.SelfIndex())); found {
 		r.environment.CallSigner(request, func(reply signer.Reply, err error) {
 			r.finishTask(func() { r.handleSignerReply(request, reply, err) })
 		})

@@ -157,3 +157,22 @@ func TestRestartSendsTheVotesWhoseReplyWasLost(t *testing.T) {
 	f.answerHandshake("v1", "v2")
 	require.Equal(t, []string{"prevote 0", "precommit 0"}, f.events)
 }
+
+// The signer puts the prevote's signature into the lock at the request's index, so another index would corrupt the stored lock.
+func TestLateVotesNameTheValidatorIndexOfTheirOwnHeight(t *testing.T) {
+	f := newFixture(t)
+	f.holdsRequests = true
+	f.answerHandshake("v1", "v2")
+	f.runFor(500 * time.Millisecond)
+	blockHash := f.requests[0].Ballots[0].BlockHash
+	f.receiveVotes(protocol.VotePrevote, 0, blockHash, "v1", "v2", "v3")
+	f.receiveVotes(protocol.VotePrecommit, 0, blockHash, "v1", "v2", "v3")
+	require.EqualValues(t, 2, f.replica.current.Height())
+	remaining, err := protocol.NewValidatorSet([]protocol.Validator{f.node.Current.Validators().At(1)})
+	require.NoError(t, err)
+	f.replica.current = f.replica.table.NewView(2, remaining)
+	f.heldRequest(nil)
+	require.Len(t, f.requests[1].Ballots, 2)
+	require.EqualValues(t, 1, f.requests[1].Ballots[0].Height)
+	require.Equal(t, f.node.GetIndex("v0"), f.requests[1].ValidatorIndex)
+}
