@@ -106,7 +106,7 @@ func (m *Machine) LockAhead(prevote protocol.Ballot, selfIndex uint16) *protocol
 // StartVoting resumes from the signing record: last is the latest ballot signed
 // at this height and lock is the recorded lock. Both are nil if there is none.
 func (m *Machine) StartVoting(last *protocol.Ballot, lock *protocol.VerifiedCertificate) {
-	if lock != nil {
+	if lock != nil && !slices.Contains(m.discarded, lock.Ballot().BlockHash) {
 		m.lock = newBlockLock(lock)
 		m.recordCertificate(lock)
 	}

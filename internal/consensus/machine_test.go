@@ -282,3 +282,13 @@ func TestDiscardedBlockReleasesOnlyItsOwnLock(t *testing.T) {
 		f.requireEffects("enter 2", expected)
 	}
 }
+
+func TestBlockThatWasDiscardedBeforeVotingResumesNoLock(t *testing.T) {
+	f := newObserver(t, 1, 1, 1, 1)
+	f.AddCertificate(f.certifyPrevotes(0, blockA))
+	f.DiscardBlock(blockA)
+	f.StartVoting(new(newBallot(protocol.VoteProposal, 1, blockB)), f.certifyPrevotes(0, blockA))
+	f.MarkValid(blockB)
+	f.Endorse(blockB)
+	f.requireEffects("enter 1", "prevote 1 B")
+}
