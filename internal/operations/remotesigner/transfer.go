@@ -138,7 +138,7 @@ func replaceUnusedKey(home string, credential Credential) error {
 }
 
 // DisconnectNode revokes the signer of the stopped node in home, and makes the node sign with key and that signer's record.
-// If isSignerLost, it does not contact the signer, and the node needs a fence. It can be repeated after a crash.
+// If isSignerLost, the signer must not answer, and the node needs a fence. It can be repeated after a crash.
 func DisconnectNode(home string, key *protocol.PrivateKey, isSignerLost bool) error {
 	if !HasCredential(home) {
 		return fmt.Errorf("the node in %s has no remote signer", home)
@@ -171,9 +171,17 @@ func (t *transfer) listDisconnectSteps(key *protocol.PrivateKey, isSignerLost bo
 		},
 	}
 	if isSignerLost {
-		steps = []func() error{t.local.MarkStale}
+		steps = []func() error{t.checkSignerIsLost, t.local.MarkStale}
 	}
 	return append(steps,
 		func() error { return keyfile.Replace(config.KeyPath(t.home), key) },
 		func() error { return removeDurably(GetCredentialPath(t.home)) })
+}
+
+// checkSignerIsLost keeps a mistaken flag from leaving the key with two signers.
+func (t *transfer) checkSignerIsLost() error {
+	if _, err := t.client.Execute(signer.Request{}); err != nil {
+		return nil
+	}
+	return fmt.Errorf("the signer at %s answers, and would keep signing: omit --signer-is-lost", t.client.credential.Address)
 }

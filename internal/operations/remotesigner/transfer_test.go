@@ -154,3 +154,13 @@ func TestCreateHomeResumesOnlyItsOwnInterruption(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(foreign, "notes"), nil, 0o600))
 	require.ErrorContains(t, CreateHome(foreign, options), "is not empty")
 }
+
+func TestDisconnectRefusesToAbandonASignerThatAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, false)
+	f.startSigner()
+	home := f.createNodeHome(f.key, lockedVote)
+	require.NoError(t, ConnectNode(home, f.primary))
+	require.ErrorContains(t, DisconnectNode(home, f.key, true), "omit --signer-is-lost")
+	f.requireOneSigner(home)
+}
