@@ -40,13 +40,7 @@ func (n *Node) openCore(settings replica.Config) (core, error) {
 // pairHost implements standby.Host.
 type pairHost struct{ environment }
 
-func (h pairHost) SetActive(isActive bool) {
-	role := transport.RoleStandby
-	if isActive {
-		role = transport.RoleActive
-	}
-	h.setRole(role)
-}
+func (h pairHost) SetRole(role transport.Role) { h.setRole(role) }
 
 func (h pairHost) ListParkedPeers() []protocol.PublicKey { return h.transport.ListParkedPeers() }
 

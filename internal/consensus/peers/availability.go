@@ -57,6 +57,9 @@ type AvailabilityConditions struct {
 	HasCommitted bool
 }
 
+// ComputeMaxAge returns the time from a proof of freshness to its Availability.CurrentUntil, which no lease exceeds.
+func ComputeMaxAge(blockInterval time.Duration) time.Duration { return blockInterval + staleDelay }
+
 // RecordProgress notes a commit or the end of the handshake.
 func (t *Table) RecordProgress(now time.Duration) { t.progressAt = now }
 
@@ -76,7 +79,7 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 		return p.computeFollowerAvailability(now, conditions)
 	case availability.Mode == nodeinfo.ModeStarting:
 	case v.IsQuorum(hasKnownHeight):
-		availability.CurrentUntil = min(t.progressAt, p.provenAt) + conditions.BlockInterval + staleDelay
+		availability.CurrentUntil = min(t.progressAt, p.provenAt) + ComputeMaxAge(conditions.BlockInterval)
 	case availability.Reason == "":
 		availability.Reason = "connected to no more than two thirds of power"
 	}
@@ -121,7 +124,7 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 }
 
 func (p *Prober) computeFollowerAvailability(now time.Duration, conditions AvailabilityConditions) (availability Availability, effects effect.List) {
-	t, maxAge := p.table, conditions.BlockInterval+staleDelay
+	t, maxAge := p.table, ComputeMaxAge(conditions.BlockInterval)
 	height, connectedCount := t.getHeadHeight(), len(t.ListConnectedKeys())
 	stalledAt := t.progressAt + maxAge
 	staleAt := min(stalledAt, p.computeFollowerDeadline(now, conditions.HeadAge, maxAge))

@@ -92,3 +92,24 @@ func TestOneHeartbeatFollowsAChangeToDirectVotes(t *testing.T) {
 		require.Len(t, n.sendHeartbeats(true), expectedCount)
 	}
 }
+
+// The node was paused at height 12, and has woken a minute later. The heartbeats in its sockets acknowledge its successor's vote.
+func TestReplacedNodeDatesNothingByAPrevoteThatItsSignerHasNotSigned(t *testing.T) {
+	n := newProbedNode(t, 0, 6, 1, 2, 3)
+	n.commitHeight(11)
+	n.SetOwnConfirmation(n.now)
+	n.now += time.Minute
+	n.table.RecordProgress(n.now)
+	n.PreparePrevote(n.now, 0)
+	receiveHeartbeats := func() {
+		for peerIndex := 1; peerIndex <= 3; peerIndex++ {
+			n.receiveHeartbeat(peerIndex, 11, 12)
+		}
+	}
+	receiveHeartbeats()
+	require.Zero(t, n.getRemainingTime(0))
+
+	n.table.RecordVote(n.table.self, protocol.Ballot{Type: protocol.VotePrevote, Height: 12})
+	receiveHeartbeats()
+	require.NotZero(t, n.getRemainingTime(0))
+}

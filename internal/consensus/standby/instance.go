@@ -23,6 +23,9 @@ type instance struct {
 	role       role
 	replica    *replica.Replica
 
+	// succeedsPartner is Supervisor.isPartnerPresent at the start of an active replica.
+	succeedsPartner bool
+
 	taskCount     int
 	isRetired     bool
 	timerDeadline time.Duration

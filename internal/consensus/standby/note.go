@@ -20,6 +20,8 @@ const (
 	maxLag        = 2 * time.Second
 	// signalHoldDuration is how long a missing partner still limits the readiness signal, which outlasts its restart.
 	signalHoldDuration = time.Minute
+	// presenceDuration exceeds silenceTimeout by a lost poll.
+	presenceDuration = 3 * time.Second
 )
 
 // note is what a node tells its partner through the signer. It is JSON, because the two nodes run different releases during an upgrade.
@@ -80,6 +82,17 @@ type partner struct {
 	note   note
 	// silence is the time for which this node's polls have shown no request of the partner.
 	silence time.Duration
+	// presentUntil is presenceDuration after a time that preceded the partner's last request, or zero if none is known.
+	presentUntil time.Duration
+}
+
+// isPartnerPresent reports whether the process that the validators know by the key is this signer's other node.
+//
+// The signer orders only its own nodes. The key may also be in a home that has not been connected yet, that has been disconnected,
+// or that was restored from an image of such a time. Only the peers' refusal of a duplicate key keeps that process and this
+// one apart. So a node that has no recent sign of its partner displaces no session, and completes its own handshake.
+func (s *Supervisor) isPartnerPresent() bool {
+	return s.isPartnerConnected() || s.host.Now() < s.partner.presentUntil
 }
 
 // observePartner measures silence by the replies that arrive, so a pause of this node or of the signer counts as one interval.
@@ -95,7 +108,10 @@ func (s *Supervisor) observePartner(previous, state signer.State) {
 			// Two processes with one name replace each other's entry, so neither could see that the other is alive.
 			s.process.Node, s.sharesName = node.Node, !hasAdvanced
 		case hasAdvanced && json.Unmarshal(node.Note, &received) == nil:
-			s.partner = partner{status: node, note: received}
+			// The request followed the previous poll. The first reply may show a process that ended long ago.
+			if s.partner = (partner{status: node, note: received}); previous.Nonce != 0 {
+				s.partner.presentUntil = s.answeredPollAt + presenceDuration
+			}
 			if received.ConfirmedNonce == state.Nonce && !s.marksStale {
 				s.confirmedNonce = state.Nonce
 			}

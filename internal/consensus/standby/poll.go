@@ -25,6 +25,8 @@ const (
 type poller struct {
 	isPolling        bool
 	pollAt, polledAt time.Duration
+	// answeredPollAt is when the last poll with a reply began.
+	answeredPollAt time.Duration
 	// pollErr is the error of the last poll that had no reply.
 	pollErr error
 	// signerState is that of the last reply.
@@ -67,14 +69,14 @@ func (s *Supervisor) sendPoll(grant *signer.Grant) {
 		s.confirmedNonce = s.role.granted.Nonce
 	}
 	request := signer.Request{Sender: s.process, Note: s.buildNote().encode(), Nonce: s.signerState.Nonce, Grant: grant, MarksStale: s.marksStale}
-	sentAt, sentRole, confirmations := s.host.Now(), s.role, s.confirmations
+	sentAt, sentRole, confirmations, earlierBallots := s.host.Now(), s.role, s.confirmations, s.knownBallots
 	s.isPolling, s.polledAt, s.pollAt, s.confirmations = true, sentAt, sentAt+pollInterval, nil
 	s.host.CallSigner(request, func(reply signer.Reply, err error) {
 		s.isPolling = false
 		// Only a signer that has answered returns a nonce. A refused grant has the state too.
 		hasReply := reply.State.Nonce != 0
 		if hasReply {
-			s.handlePollReply(request, reply.State, err == nil)
+			s.handlePollReply(request, reply.State, earlierBallots, err == nil)
 		} else {
 			s.handlePollError(err)
 		}
@@ -115,20 +117,23 @@ func (s *Supervisor) handlePollError(err error) {
 	s.pollErr, s.holderSilence = err, 0
 }
 
-func (s *Supervisor) handlePollReply(request signer.Request, state signer.State, isAccepted bool) {
+// handlePollReply takes the knownBallots from the start of the poll as earlierBallots.
+func (s *Supervisor) handlePollReply(request signer.Request, state signer.State, earlierBallots []protocol.Ballot, isAccepted bool) {
 	if s.pollErr != nil {
 		s.logger.Info("the signer is reachable again")
 	}
 	previous := s.signerState
 	s.signerState, s.pollErr = state, nil
 	if request.MarksStale && isAccepted {
-		s.marksStale, s.knownBallots = false, nil
+		s.marksStale, s.knownBallots, earlierBallots = false, nil, nil
 	}
 	if state.Nonce != previous.Nonce {
-		s.checkForRestore(state)
+		earlierBallots = s.knownBallots // A ballot that was signed during this poll has an older nonce.
 	}
+	s.checkForRestore(state, earlierBallots)
 	s.recordBallots(state)
 	s.observePartner(previous, state)
+	s.answeredPollAt = s.polledAt
 	switch granted := s.role.granted; {
 	case request.Grant != nil && isAccepted:
 		s.becomeActive(state)
@@ -167,21 +172,21 @@ func (s *Supervisor) recordBallots(state signer.State) {
 	}
 }
 
-// checkForRestore compares the record of a signer that has restarted with the ballots that its predecessor returned.
-// An image of the signer's whole disk leaves no trace there, but a node that outlived it remembers.
-func (s *Supervisor) checkForRestore(state signer.State) {
+// checkForRestore compares the signer's record with ballots that were signed before state was read. An image of the signer's
+// whole disk leaves no trace there, and one with its memory even keeps the nonce, but a node that outlived it remembers.
+func (s *Supervisor) checkForRestore(state signer.State, signed []protocol.Ballot) {
 	isForgotten := func(ballot protocol.Ballot) bool { return !state.Covers(ballot) }
 	switch {
 	case state.IsStale || !state.HasRecord || state.IsOverridden:
 		s.knownBallots = nil
-	case slices.ContainsFunc(s.knownBallots, isForgotten):
+	case !s.marksStale && slices.ContainsFunc(signed, isForgotten):
 		s.logger.Error("the signer's record lacks a ballot that it has signed, so it signs nothing before a fence")
 		s.requestStaleFlag()
 	}
 }
 
 // isRecordConfirmed reports whether a handshake has checked the record since the signer opened it. A new replica then needs none:
-// only a restore can remove a ballot from the record, and every restore changes the nonce. After an override, the replies hold
+// only a restore can remove a ballot from the record, which changes the nonce, at the latest when checkForRestore finds it. After an override, the replies hold
 // abandoned ballots that each replica must see for itself.
 func (s *Supervisor) isRecordConfirmed(state signer.State) bool {
 	return state.Nonce == s.confirmedNonce && state.HasRecord && !state.IsStale && !state.IsUnconfirmedCopy && !state.WasOverridden && !state.IsOverridden

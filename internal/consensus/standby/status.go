@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -18,6 +19,10 @@ func (s *Supervisor) publishAvailability() {
 	if availability.Mode == nodeinfo.ModeDuplicateKey && !s.current.isDuplicateConfirmed {
 		// A successor's vote looks like that of a second process, until the signer has answered.
 		availability.Mode, availability.Reason = nodeinfo.ModeFenced, "another node seems to have taken over"
+	}
+	// A lease may derive from a proof that is older than this process, and so lack a block that its predecessor had answered from.
+	if availability.Mode == nodeinfo.ModeFollowing && availability.CurrentUntil > 0 && availability.CurrentUntil < s.startedAt+peers.ComputeMaxAge(s.getBlockInterval()) {
+		availability.Mode, availability.Reason, availability.CurrentUntil = nodeinfo.ModeCatchingUp, "no peer has confirmed the head since this node started", 0
 	}
 	isCarried := s.host.Now() < s.carried.CurrentUntil && availability.CurrentUntil < s.carried.CurrentUntil &&
 		availability.Mode != nodeinfo.ModeDuplicateKey && !s.current.isHalted()
@@ -90,17 +95,17 @@ func (s *Supervisor) DescribePair() *nodeinfo.Pair {
 }
 
 // removePeer omits the partner, and keeps the indexes of the missing links valid.
-func removePeer(peers []nodeinfo.Peer, key protocol.PublicKey) []nodeinfo.Peer {
-	removed := slices.IndexFunc(peers, func(peer nodeinfo.Peer) bool { return peer.PublicKey == key })
+func removePeer(listed []nodeinfo.Peer, key protocol.PublicKey) []nodeinfo.Peer {
+	removed := slices.IndexFunc(listed, func(peer nodeinfo.Peer) bool { return peer.PublicKey == key })
 	if removed < 0 {
-		return peers
+		return listed
 	}
-	for _, peer := range peers {
+	for _, peer := range listed {
 		for position, index := range peer.MissingLinks {
 			if index > removed {
 				peer.MissingLinks[position]--
 			}
 		}
 	}
-	return slices.Delete(peers, removed, removed+1)
+	return slices.Delete(listed, removed, removed+1)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/storage/signer"
@@ -24,8 +25,8 @@ import (
 // It knows the partner, the other node of the signer, by the voting key.
 type Host interface {
 	replica.Environment
-	// SetActive activates the sessions with the validators, or ends them and parks new ones. The node starts as a standby.
-	SetActive(isActive bool)
+	// SetRole is Transport.SetRole. The node starts as a standby.
+	SetRole(role transport.Role)
 	// ListParkedPeers returns the validators that would accept this node at once.
 	ListParkedPeers() []protocol.PublicKey
 	// NewReplica calls replica.New, which reads a few small files.
@@ -64,7 +65,8 @@ type Supervisor struct {
 	// longest is the published availability with the latest deadline, which stays true. carried is its value at the last change of role.
 	longest, carried, published replica.Availability
 	// drainAt is when the replica drains although no standby has taken over, or zero.
-	drainAt, committedAt time.Duration
+	drainAt                time.Duration
+	startedAt, committedAt time.Duration
 }
 
 // role is the zero value for a standby.
@@ -79,7 +81,7 @@ func (r role) isActive() bool { return r.granted != nil }
 func NewSupervisor(config Config, host Host, observer replica.Observer) (*Supervisor, error) {
 	nonce := config.Replica.Nonce
 	s := &Supervisor{
-		config: config, host: host, observer: observer, logger: config.Replica.Logger, process: signer.Process{ID: nonce | 1},
+		config: config, host: host, observer: observer, logger: config.Replica.Logger, process: signer.Process{ID: nonce | 1}, startedAt: host.Now(),
 		standbyKey: protocol.NewKeyFromSeed(sha256.Sum256(binary.BigEndian.AppendUint64(nil, nonce))),
 	}
 	return s, s.startInstance()
@@ -125,7 +127,7 @@ func (s *Supervisor) becomeStandby(reason string) {
 	}
 	s.role, s.activeHeight, s.confirmations = role{}, s.getHeadHeight()+1, nil
 	s.logger.Warn("this node is now a standby", "height", s.getHeadHeight(), "reason", reason)
-	s.host.SetActive(false)
+	s.host.SetRole(transport.RoleStandby)
 	s.host.RequestAdvance()
 }
 
@@ -145,7 +147,11 @@ func (s *Supervisor) replaceInstance() {
 	if s.role.isActive() {
 		s.limitSignal()
 		s.current.replica.RecordConfirmation(s.grantedAt)
-		s.host.SetActive(true)
+		if s.current.succeedsPartner {
+			s.host.SetRole(transport.RoleActive)
+		} else {
+			s.host.SetRole(transport.RoleSole)
+		}
 	}
 	for _, key := range s.connectedKeys {
 		s.current.replica.HandlePeerChange(s.current.translateSender(key), true)
@@ -162,7 +168,8 @@ func (s *Supervisor) startInstance() (err error) {
 	config.Nonce += s.replicaCount << 44
 	if s.role.isActive() {
 		config.SignerState, config.SharedSigner = *s.role.granted, started
-		config.IsRecordConfirmed = s.isRecordConfirmed(config.SignerState)
+		started.succeedsPartner = s.isPartnerPresent()
+		config.IsRecordConfirmed = started.succeedsPartner && s.isRecordConfirmed(config.SignerState)
 	} else {
 		config.Key, config.SignerState = s.standbyKey, signer.State{HasRecord: true}
 	}

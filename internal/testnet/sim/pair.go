@@ -63,11 +63,15 @@ func (s *simulation) addStandby(primary *host) *host {
 
 func (s *simulation) getSignerService(shared *pair) *signer.Shared {
 	if shared.service == nil && s.now >= shared.stoppedUntil {
-		opened, err := signer.Open(shared.disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), shared.hosts[0].key, s.ledger.system.Genesis)
-		requireNoError(err)
-		shared.service = signer.NewShared(opened, s.getStream("signer_nonce", shared.hosts[0].index).Uint64())
+		shared.openService(s, s.getStream("signer_nonce", shared.hosts[0].index).Uint64())
 	}
 	return shared.service
+}
+
+func (shared *pair) openService(s *simulation, nonce uint64) {
+	opened, err := signer.Open(shared.disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), shared.hosts[0].key, s.ledger.system.Genesis)
+	requireNoError(err)
+	shared.service = signer.NewShared(opened, nonce)
 }
 
 func (p *process) openSupervisor(settings replica.Config) (err error) {
@@ -150,17 +154,20 @@ func (p *process) checkPairHandshake(message wire.Message, isReceived bool) {
 	}
 }
 
-// SetActive implements standby.Host.
-func (p *process) SetActive(isActive bool) {
+// SetRole implements standby.Host.
+func (p *process) SetRole(role transport.Role) {
 	s := p.simulation
 	s.incrementCounter("branch/standby_role_changed")
-	if p.isStandby = !isActive; !isActive {
+	if p.isStandby = role == transport.RoleStandby; p.isStandby {
 		for _, closed := range p.links {
 			if closed != nil && closed.remote.host.pair != p.host.pair {
 				s.endSession(p, closed)
 			}
 		}
 		return
+	}
+	if role == transport.RoleSole {
+		clear(p.parkedLinks)
 	}
 	for index, parked := range p.parkedLinks {
 		if parked == nil {

@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 )
 
@@ -310,4 +311,45 @@ func injectPairFault(s *simulation, r random, shared *pair) {
 	index := r.IntN(len(faults))
 	s.writeTrace("FAULT %d of a pair on %s for %s", index, target, duration)
 	faults[index]()
+}
+
+// An image of a running machine holds the signer's nonce and epoch too.
+func TestSignerThatReturnsToAnImageOfItsMemoryIsFenced(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newPairScenario(t, 1, nil)
+		shared := s.hosts[0].pair
+		backup, saved := shared.disk.CloneImage(), shared.service.GetState()
+		runPairs(t, s, 5*time.Second)
+		signedHeight := shared.signedHeight
+		s.restoreSigner(shared, backup, wholeImage)
+		shared.openService(s, (saved.Nonce-1)<<1)
+		granted, err := shared.service.Execute(signer.Request{Sender: saved.Holder, Nonce: saved.Nonce, Grant: &signer.Grant{}})
+		require.NoError(t, err)
+		require.Equal(t, saved.Epoch, granted.State.Epoch)
+		runPairs(t, s, 15*time.Second)
+		require.GreaterOrEqual(t, shared.service.GetState().FenceHeight, signedHeight)
+		requireHealthyPair(t, s, shared)
+	})
+}
+
+// The active node is cut off within the lifetime of its last proof, and would lease its old head to the restarted standby.
+func TestRestartedStandbyAnswersOnlyFromAProofAfterItsStart(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newPairScenario(t, 1, func(p *plan) { p.blockInterval = 250 * time.Millisecond })
+		shared := s.hosts[0].pair
+		active := shared.findActiveHost()
+		restarted := shared.getPartner(active)
+		schedulePayments(s, 6*time.Second)
+		s.killHost(restarted, 3*time.Second)
+		runPairs(t, s, time.Second)
+		s.isolateHosts(5*time.Second, shared.hosts[:]...)
+		for range 5 * time.Second / tickInterval {
+			runPairs(t, s, tickInterval)
+			if p := restarted.process; p != nil && p.isCurrent() {
+				require.GreaterOrEqual(t, p.height+1, p.startHeight)
+			}
+		}
+		runPairs(t, s, 10*time.Second)
+		requireHealthyPair(t, s, shared)
+	})
 }
