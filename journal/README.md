@@ -16,7 +16,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [timelines](timelines.md): where the time of release 5's rules goes, how it is recorded, and how the checker treats payment IDs and a partial chain.
 - [serial-work](serial-work.md): what left half of eight cores idle, and the roofline with and without AVX-512.
 - [send-queue](send-queue.md): one paced queue for each node, blocks that fit narrow links, and BBR.
-- [lanes](lanes.md): batches that outlive rounds against the segment stream, and the plan for their integration.
+- [lanes](lanes.md): batches that outlive rounds against the segment stream, faulty owners, and congestion over TCP.
 - [data-plane](data-plane.md): segments and lanes behind one interface, the switch between them, and overloaded processors.
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
 - [simulator-seeds](simulator-seeds.md): scenarios judged over many seeds, narrow links, and an adversary of the locking rules.

@@ -79,7 +79,18 @@ The stream was offered 20,000 tx/s. Lanes were offered 60,000, with a p99 of 3.3
 | 1% loss † | 158; 170 | 26 | 0.18 | 123; 234 | 953; 1,605 |
 | A third neither relays nor answers † | 156; 168 | 32 | 0.20 | 147; 254 | 1,012; 1,848 |
 
-Cores cover TLS, decoding, signatures and votes, but no execution. **Larger sets did not keep up over TCP.** 60 validators committed 6,200 of 10,000 tx/s, with 242 bytes and a p99 of 6.1 s. 50 committed 4,300 of 5,000, with 197 bytes and 6.0 s. The validators alone used 7.5 to 7.8 of the 11 cores, beside a packet router and other programs, so I suspect the machine, but did not confirm it. **Repeat these on idle cores before work package D.** 150 validators were not run over TCP.
+Cores cover TLS, decoding, signatures and votes, but no execution. **Larger sets did not keep up over TCP.** 60 validators committed 6,200 of 10,000 tx/s, with 242 bytes and a p99 of 6.1 s. 50 committed 4,300 of 5,000, with 197 bytes and 6.0 s. The validators alone used 7.5 to 7.8 of the 11 cores, beside a packet router and other programs, so I suspected the machine. One run each on 32 otherwise idle virtual cores without AVX-512 confirmed that only in part:
+
+| Validators; tx/s | Goodput; bytes; p99 | Busy cores |
+|---|---|---|
+| 50; 5,000 | All; 161; 1.34 s | 12 |
+| 120; 5,000 | 4,400; 165; 2.1 s | 26 |
+| 60; 10,000 | 9,000; 179; 4.9 s | 19 |
+| The same at 50 Mbit/s | 10,300; 173; 3.7 s | 24 |
+| The same on 8 cores | 3,200; 201; 7.8 s | 8 |
+| 90; 10,000 | 6,500; 185; 5.1 s | 24 |
+
+Too few cores reproduce the symptom, but the runs at 10,000 tx/s also show needless requests with cores to spare. [Congestion over TCP](#congestion-over-tcp) follows that up.
 
 | Simulated overload | Offered | Goodput: last 10 s; worst 10 s | Bytes | Accepted p99; slowest |
 |---|---|---|---|---|
@@ -137,103 +148,81 @@ Three choices were argued and not measured. A relay that has itself requested a 
 - Adding the round trip to an origin's credit period changed nothing.
 - Relays rotate through the live members that own no lane. No other choice was measured. Skipping those that acknowledge late would take a new owner 1.5 s of each term to learn, so it could improve the median but hardly the p99.
 
-## Integration plan
+## What was built
 
-`experiments/lanes/lanes` moves to `internal/consensus/lanes`. Only `messages.go` must change: `wire` has to decode its types, so they move to `internal/network/wire/lanes.go`, and the two domains to `protocol/hash.go`.
+The sections above describe the prototype. [Two data planes](data-plane.md) covers the interface, the switch and followers. The product differs from the prototype and its plan in these points:
 
-### One interface
-
-`Replica` calls about 40 methods of `Assembler`, `Builder`, `Forwarder` and `flowcontrol.Controller`. Half of `dissemination` does not depend on how transactions travel: the list of proposals and their copies, the outline, `PlanBlock` with `excludeInvalid`, assembly against the header, `Pull`, `ListHolders` and the pull of a certified body. That half stays. The rest moves to `consensus/segments`, behind this interface in `dissemination`:
-
-```go
-// DataPlane moves transactions from admission to every validator.
-type DataPlane interface {
-	BeginHeight(now time.Duration, height Height) effect.List
-	// EnterRound follows a failed round, whose attempt is described by failure.
-	EnterRound(now time.Duration, failure RoundFailure) effect.List
-	FinishHeight(now time.Duration, block CommittedBlock) (Inclusion, effect.List)
-	HandleMessage(now time.Duration, sender *peers.Peer, message wire.Message) effect.List
-	// HandleLoss reports that messages to recipient may have been lost.
-	HandleLoss(recipient *peers.Peer)
-	// Advance forwards, sends, verifies, repairs and cancels. It reports PrefixExtended.
-	Advance(now time.Duration, progress Progress) effect.List
-	// CloseBlock answers selection.CollectBlock. It reports Closed from cutoffAt on.
-	CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effect.List
-	// FindPayload returns the transactions that contents names, and pulls the missing ones if need.IsPulling.
-	FindPayload(now time.Duration, contents wire.Contents, need Need) (Payload, Availability, effect.List)
-	// HandleContents reports the transactions of the accepted outline.
-	HandleContents(now time.Duration, block ContentsKnown) effect.List
-	// GetStatus returns what the pacemaker and the reporter read.
-	GetStatus() Status
-}
-```
-
-| Type | Fields | Replaces |
+| Plan | Built | Why |
 |---|---|---|
-| `Height` | `Parent *chain.Head`, `Current`, `Next *peers.View`, `State consensus.State`, `NetworkHeight` | The four `BeginHeight` calls and `AnnounceArrival` |
-| `RoundFailure` | `SlowProposer` (index or none), `HasHalfPrevoted`, `WasOwnProposalLate`, `RoundDuration` | The `CountUnits`, `HandleFailedRound`, `HandleFailedOwnBlock` and `LimitRetry` calls in `enterRound`. Lanes set `SelectionLimits.Reporters` |
-| `CommittedBlock` | Head, transactions, results, the `Contents` of the proposal that formed it or nil, the cutoff, the durations of `flowcontrol.Commit` | `Builder.FinishHeight`, `Forwarder.FinishHeight`, `Pool.RemoveSettled`, `flow.HandleCommit` |
-| `Inclusion` | `IncludedCount`, `OmittedCount`, `GuaranteedCount` | Those of `reporting.Turn` |
-| `Progress` | `Cutoffs`, `CanPropose`, `CanStreamNext`, `IsExecuting`, `IsDownloading`, `EarlyParent`, `EarlyStartAt`, `Upstream` | `advanceForwarding`, `AdvanceNext`, `advanceSegments`, `CancelObsolete` |
-| `Need` | `Proposer`, `IsCopy`, `IsVerified`, `IsPulling`, `HasSlowLink`, `Holders` | The arguments of `findPayload` and `pullSegments` |
-| `Availability` | Waits for the network, waits for local work, or complete | `hasAllShards`, `LacksShards` |
-| `Status` | `ArrivedAt`, `ExpectedProposer`, `IsNextBlockLarge`, `CanShrink(proposer)` | `GetDecodingTime`, `FindTarget`, `flow.CanShrink` |
-| `wire.Contents` | Either `Segments []protocol.Hash` or `Ranges`, and `Excluded` | Those fields of `Proposal` and `Outline` |
-| `Payload` | `Contents`, the concatenated transactions, the invalid indexes | `[]*segment`. `ExcludeTransactions` and `AssembleTransactions` stay, so `divergence`, `selection` and `execution` do not change |
+| A restarted process owns no lane for two terms | A lane's ID has a nonce of the process, and an owner's lanes share one window | After a restart of all validators, nobody could have cut a batch for 20 s |
+| One standby in each region | Two | With a third of the set down, a region is then without a lane in one term of 27 instead of 9 |
+| Timers of 25 ms | The same, but in phase with the next cutoff | The last flush and the last batch of a block then wait for nothing. Not measured alone |
+| Quorum tips after any failed round | Majority tips, and only if the height has seen ranges | With exactly a third down, a quorum needs every report. A dead proposer says nothing about the lanes |
+| Verification and selection in order of arrival | Equal shares for each owner | A faulty owner's window holds four blocks of its share |
+| A rate that follows commits | Also a *boost* of up to 3 while nothing is queued | The committed rate follows a step by only a factor of 1.2 a second |
 
-The lanes' adapter is thin. `BeginHeight` calls `SetTerms`, `Advance` calls `SetProposers` with the proposers of `Progress.Cutoffs`, `CloseBlock` calls `SelectRanges` and `CollectRanges`, and `FindPayload` calls `CollectRanges` once and keeps `Collected` until the commit. `Peers.IsLive` is the choice of `listRelayCandidates`. `CloseBlock` must always exclude repeated IDs, because an origin may have sent a transaction to two lanes.
+**Prefixes.** From the execution's lead time on, the proposer announces ranges whenever it has executed the last ones and 1,500 further units wait. A block is the list of all of them, so a lane may appear several times. The ranges of an uncommitted parent are known from its proposal, so prefixes also run ahead of the commit.
 
-**Admission** runs on the API's goroutines, and a `Plane` is not safe for concurrent use. `mempool.Pool` therefore stays the front for `Contains`, `Add`, `CountFreeSlots` and `Len`, also for the signaler and the reporter. The adapter takes new entries with `TakeUnforwarded` at each `Advance` and passes them to `Submit`, and reports `flowcontrol.SetAdmissionLimit` with the pending units plus what `isOverloaded` still permits. Two changes to the core follow: that allowance must be returned as a number, and `Submit` must not refuse what the pool has accepted. The pool and the origin then both index every local transaction; merging them is an optimization for later.
+**Omissions.** Each validator sends the proposer its tips 60% of an interval before the cutoff, and later compares the block with those batches. Counting what it merely held would let an owner have a proposer suspended, by sending to everyone else. A proposer therefore pulls reported tips, and publishes the evidence against a lane that it has closed. A sample of 16 transactions shows which part was eligible, so neither junk nor a block that names all and excludes all misleads the reporter. With all traffic at one node, both faulty proposers of seven are suspended within 50 s (`TestProposerThatOmitsTheTrafficOfOneNodeIsSuspended`).
 
-### Messages
+## Faulty owners and relays
 
-All need one new capability, which version 6 implies. The kinds in the prototype are free in `wire` today.
+13 simulated validators in three regions, four of them faulty, at 100 tx/s (`TestFaultyOwnersAndRelaysCostAClientSecondsAtMost`). The first version held against equivocation, censorship, junk, floods and false claims, with a p99 of 1.2 to 1.9 s on four seeds. Withholding was the hard case. Each row adds to the previous one:
 
-| Kind | Contents | Connection and priority |
+| Change | Withholding relays: worst p99; seeds with a failed round | An owner feeds only proposers |
 |---|---|---|
-| 128 `Forward` | Term, packed transactions | Bulk, origin |
-| 129 `Batch` | Term, owner, sequence, previous hash, settled sequence, a relay for each group, signature, packed transactions | Bulk: origin from the owner, relay from a relay, repair as a reply |
-| 130 `BatchRequest`, 131 `BatchUnavailable` | Position, and a hash or zero | Consensus |
-| 132 `BatchAcknowledgement` | Position, verification backlog | Bulk, at the relay's priority, so that it waits behind the copies |
-| New: proposal and outline by ranges | `Ranges` (48 bytes each) in place of `Segments` | Consensus |
-| New: `Tips` | Height, and 14 bytes for each lane | Consensus, with each complaint **and each timeout vote** |
-| New: `Prefix` | Height, round and `Ranges`, every 100 ms from the proposer | Consensus |
+| The prototype's repair, four seeds | 7.2 s; 1 of 4 | 3.0 s; 3 of 4 |
+| Ask the proposer second, 48 requests for a lane, and count an owner as withholding only if another holder lacked the batch | 3.4 s; 3 of 8 | 7.7 s; 6 of 8 |
+| The faulty validators no longer fail their own turns; ask the owner too, and the proposer even if it was silent | 1.76 s; none | 1.57 s; none |
 
-A queued `Batch` is canceled once its recipient has voted for a block that settles it. Lane messages must bypass `deferredMessages`, because they have no height.
+The last row mostly changes the adversary. Traces showed that the failed rounds were the faulty validators' own, whose blocks named batches that they then withheld. That is a faulty proposer, which the random schedules keep as `withhold_all_batches`.
 
-### State
+If every assigned owner ignores all origins, the proposers' lanes gave a p99 of 1.9 s at 100 tx/s.
 
-- **Regions:** one system entry that maps a validator's key to a name, with a governance action and a field in the genesis file and in `devnet`. It is in force at the same height as the set. Nothing else is stored.
-- **Terms** are derived: `Layout` needs only a number, the set and the regions. The number is `(parent.TimeMs / 10 s) << 16`, plus a counter of changes of the set or the regions, modulo 65,536, which belongs in that entry. The owners rotate by the number, so `NewLayout` must then rotate by its upper part. At a change of the set, list the old layout as adjacent for one more term; an origin sends again what a closed term held.
-- `FirstOwnTerm` is two terms after that of the network's head at the start, because the next term is already open. A standby node that takes over a key needs the same rule.
-- **Settled sequences are not in the state.** A node learns them from the proposal that formed a block. After a download it believes each owner once. A wrong value only makes a proposer name old batches, which it then excludes.
-- The owner signs 40 batches a second. With a remote signer, that must be the delegated network key.
+## Congestion over TCP
 
-### The switch
+The simulator showed 90% of a narrow link as goodput. Whole nodes over TCP collapsed. These runs shared 11 or 3 cores with other programs, with about one thread of each validator waiting for a core, so they show causes and not capacities. Each is one run of 20 to 25 s.
 
-1. `beginHeight` picks the plane from the rules of the height, through the one gate. No capability and no peer influences it.
-2. Version 6 is known one height ahead from `NextVersion`. While that last segment height is decided, `segments` gets no next view, so it neither forwards nor streams for the first lane height. What misses its cutoff stays in the pool.
-3. At that commit, the pool requeues everything, and the replica builds the lanes' adapter. An owner may commit up to a round trip later than an origin, so the adapter must already accept lane messages from the moment that a proposal with the new `NextVersion` arrives; otherwise those transactions wait for `EchoTimeout`. The first lane block has its cutoff 700 ms after the commit, and a quorum needs about 200 ms.
-4. Release 5 has halted by then, and followers keep using `Forward` with `FollowerHeight`, whose adoption moves out of `Forwarder` into the common half.
+| Change | Validators; Mbit/s; offered tx/s | Goodput; bytes |
+|---|---|---|
+| As first integrated | 20; 50; 40,000 | 8,800; 250 |
+| | 15; 30; 30,000 | 4,400; 314 |
+| Batches carry the owner's clock. Their median queueing delays requests and resends, reaches the owners, and lowers the assumed rate | 15; 30; 30,000 | 3,800; 256 |
+| | 10; 12; 6,500 | 1,200; 407 |
+| A certified block is not requested whole while its batches still arrive | 10; 12; 6,500 | 1,850; 230, and 1,840; 213 |
 
-### Work packages
+- **Nearly every request caused a duplicate.** TCP delivers in the end, so on a full link a request only adds a copy. A cap of 250 ms on the repair delay, which I had added against faulty duplicates, made that worse. The median queueing is evidence that a third of the relays cannot forge.
+- **The largest amplifier was outside the lanes.** A validator that lacked one batch requested the whole body from one peer after another. The prototype had no such path.
+- **I suspected the send queue's pacing,** which fell to a quarter of the link. Without it, and before the last row, the goodput was the same: 1,040 against 1,060 tx/s.
+- **Small sets mislead.** A client's request and receipt take about 1.6 kB at its node. With 10 validators that equals the lanes' own traffic, and the receipts leave in one burst after each commit.
+- With 20 validators, the first 6 s after the step ran near the capacity, until the links of the nodes with the most clients filled. Such a relay delays its whole group, so owners now skip relays that acknowledge late.
 
-| | Work | Files | Needs |
-|---|---|---|---|
-| A | Extract `DataPlane` and `segments`, with no change of behavior; the simulator's traces stay equal | `consensus/{dissemination,segments,flowcontrol,replica}` | |
-| B | Move the core and its messages; capability, priorities, cancellation, tunnels, the peer protocol's specification | `consensus/lanes`, `network/wire`, `node/network.go`, `protocol/hash.go` | |
-| C | Regions in the rules, governance, genesis, CLI and `devnet` | `rules/v6`, `protocol/governance*`, `cmd/nerova`, `testnet/devnet` | |
-| D | The adapter, admission, followers and the switch | New `consensus/laneplane`, `consensus/mempool`, `node/admission.go` | A, B; nil regions until C |
-| E | Early execution by `Prefix`; `Inclusion` for the reporter, so that a proposer that omits a quorum's lane is reported; metrics | `consensus/lanes/{collector,selection}.go`, `consensus/reporting`, `node/metrics.go` | D |
-| F | Faulty owners and relays; costs of the tasks "cut batch" and "verify batches"; the collapse tests at version 6 | `testnet/sim`, `test/e2e/faultybuild` | B, then D |
+Commit 643ae984 on 32 otherwise idle virtual cores without AVX-512, one run each, for 21 s after a step. The estimated capacity counts the lanes, framing and receipts of an average node:
 
-A, B and C can start at once, and A is the critical path.
+| Validators; Mbit/s; offered tx/s | Send queue's pacing | Goodput; worst 10 s | Estimated capacity | Accepted p99 | Bytes |
+|---|---|---|---|---|---|
+| 25; 25; 20,000 | As it is | 6,300; 3,400 | 13,000 | 10.3 s | 187 |
+| | Measures the link again at 60% of its peak, not 25% | 7,000; 4,100 | | 7.8 s | 188 |
+| | Off | 5,600; 2,500 | | 9.1 s | 198 |
+| 20; 50; 30,000 | As it is | 13,100; 7,000 | 24,000 | 5.2 s | 188 |
+| | Off | 13,400; 8,100 | | 6.2 s | 182 |
+| 50; unlimited; 10,000 for 14 s | As it is | 9,400; 9,200, with 4 refusals | | 2.07 s | 154 |
 
-### Not built, and known weak points
+No round failed and no promise was violated. In the last row the processors were saturated. **On narrow links, overload still costs about half of the capacity, and more in the worst 10 s,** where the aim is 15%. The pacing makes no clear difference, so it is unchanged. In each such run, the validators that fell seconds behind were mostly among the first ten, which have the most clients. I suspect this loop, and have not confirmed it: a validator that is a height behind downloads whole blocks beside the pushed batches, those transfers keep the queues of its neighbors full, and the owners yield to that delay. The next steps are to rebuild such a block from the stored batches, and to push nothing to a validator that is far behind.
 
-- **Early execution.** `Collected` concatenates lane by lane, so a longer range does not extend a prefix. `Prefix` needs a block to be a list of `Ranges`, one for each announcement, and `ReadRanges` must then permit a lane again in a later one. Without it, a block of 35,000 executes wholly after the cutoff, where segments execute most of it before. **Do E before comparing the highest rates.**
-- **Every assigned owner censors.** The proposer's lane has only one lane's window. At 3,000 tx/s the p99 was 2.6 s with 82 refusals, and at 10,000 tx/s a fifth was refused. An owner that serves an origin just often enough to avoid `EchoTimeout` is left only through `SpillDelay` and after four commits.
-- **A short stall can cause refusals,** as in the crash over TCP. `MaxBacklog` permits one second of drained traffic, which is probably less than the detection and the next commit take. A longer one raises the p99 under overload.
-- An owner that gives a few batches of each block only to the proposer stays below `isWithheld`, and adds two or three attempts of repair to each height. That threshold needs eight batches, which blocks of 100 ms rarely have.
-- Owners rotate through a region by index, without regard to power, suspensions or slow machines, and a region of one validator has no standby. `minCredit` is fixed, so 1,000 overloaded origins could queue 48,000 units at an owner; only 1,000 validators without overload were simulated.
-- A replaced session loses queued batches, which repair covers, and forwards, which `EchoTimeout` covers. Missing links were not tested.
+## A third of the validators fails
+
+150 simulated validators at 10,000 tx/s, of which 49, with the next proposers, were killed or paused (`faulttail -regions -discount 45`, seed 0, before the changes for congestion). The slowest receipts took 2.84 and 2.78 s, and nothing was refused. The prototype had refused 2,141 in such a run. After a late block or a failed owner, an origin now admits three seconds of its traffic instead of one. Without a fault the p99 was 1.45 s, and 1.47 s at 50 Mbit/s, against 1.46 s for segments on unlimited links.
+
+## Known weak points
+
+- A faulty owner may push four windows of junk for each block, and correct relays multiply it. Equal shares protect blocks and signature checks, but not narrow links.
+- An owner that gives a few batches of each block only to the proposer stays below `isWithheld`, and adds two attempts of repair to each height.
+- If a third of the power reports falsely and withholds its tips, an owner that a proposer has found withholding can still have that proposer reported, provided that no other lane has traffic.
+- A proposer is not judged if the interval is shorter than a pull, as with 100 ms blocks across regions. Its omission then costs one such interval.
+- Owners rotate through a region by index, without regard to power or slow machines. At a hand-over, the old and the new owner both send for a moment.
+- Relays keep pushing to a validator that downloads blocks, so it needs over twice the usual bandwidth to catch up.
+- Signature hints are not sent. They would gain 8 to 11% where processors without AVX-512 are the limit.
+- A round trip that grows by 800 ms without being measured again halves the goodput of four validators at 3,000 tx/s (`TestSlowQuorumKeepsItsThroughput` with `-lanes`). Owners take it for queueing, and it exceeds an origin's credit of 300 ms. Subtracting a steady delay did not help, because of its jitter.
+- Short blocks use the same flush interval of 25 ms, and were not measured.
+- With 1,000 validators, only the tree and the core's delivery were tested, not whole nodes.

@@ -75,15 +75,17 @@ func TestOwnerSkipsRelayThatDoesNotAcknowledge(t *testing.T) {
 
 func TestQueueingDelaysRequestsAndLowersTheAssumedRate(t *testing.T) {
 	n := newRegionalNetwork(t)
-	receiver, owner := n.planes[3], n.keys[0].PublicKey()
+	receiver, relay := n.planes[3], n.keys[1].PublicKey()
 	var batch *wire.Batch
-	for index := range time.Duration(delaySampleCount) {
+	for index := range delaySampleCount {
 		// Each batch has the same stamp, and so has been queued for longer than the last.
 		batch = n.forgeBatch(0, batch, n.createTransfers(1))
-		receiver.HandleMessage(n.now+index*20*time.Millisecond, owner, *batch)
+		batch.Relays[0] = 1
+		batch.Signature = n.keys[0].Sign(batch.ComputeHash(protocol.Hash{}))
+		receiver.HandleMessage(n.now+time.Duration(index)*20*time.Millisecond, relay, *batch)
 	}
-	require.Equal(t, 140*time.Millisecond, receiver.store.queueing)
-	require.Equal(t, 880*time.Millisecond, receiver.GetStatus().RepairDelay)
+	require.Equal(t, 140*time.Millisecond-testRoundTrip, receiver.store.queueing)
+	require.Equal(t, 800*time.Millisecond, receiver.GetStatus().RepairDelay)
 	receiver.FinishHeight(n.now+time.Second, Commit{TimeMs: 1000})
 	require.InDelta(t, testMinRate/maxFloorDivisor, receiver.store.window.sendRate, 1)
 	receiver.FinishHeight(n.now+transitTimeout+time.Second, Commit{TimeMs: 2000})

@@ -116,12 +116,17 @@ func (s *store) hasCapacity(held *lane, added *heldBatch) bool {
 // recordTransit takes a batch of held that came unasked from sender.
 func (s *store) recordTransit(now time.Duration, held *lane, batch *heldBatch, sender protocol.PublicKey) {
 	owned, detour := held.ownership, time.Duration(0)
-	if sender != owned.getKey() {
-		// Any other sender could raise the median with copies.
-		if index, _ := owned.layout.validators.FindIndex(sender); !slices.Contains(batch.Relays, uint16(index)) {
-			return
-		}
+	isRelay := func(key protocol.PublicKey) bool {
+		index, isMember := owned.layout.validators.FindIndex(key)
+		return isMember && slices.Contains(batch.Relays, uint16(index))
+	}
+	// Only the edges of the tree count. A late reply says nothing about queues, and any peer could raise the median with copies.
+	switch {
+	case sender == owned.getKey() && (isRelay(s.self) || isRelay(sender)):
+	case isRelay(sender):
 		detour = s.config.Peers.GetRoundTrip(sender)
+	default:
+		return
 	}
 	held.transit.recordBatch(now, batch.CutAtMs, detour)
 	s.queueing = s.measureQueueing(now)
