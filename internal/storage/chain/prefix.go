@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type prefix struct {
 	previous     *prefix
 	parent       *Head
 	transactions protocol.Transactions
+	// digests has the first bytes of the digest of each transaction of all parts. Only ExecuteAhead uses it.
+	digests map[uint64]struct{}
 	// updateSize estimates the bytes that view holds, and is zero until that is set.
 	updateSize atomic.Int64
 
@@ -28,14 +31,14 @@ type prefix struct {
 }
 
 func (c *Chain) newEmptyPrefix(parent *Head, view *state.View, timeMs uint64) (empty *prefix, err error) {
-	empty = &prefix{parent: parent, view: view, done: make(chan struct{})}
+	empty = &prefix{parent: parent, view: view, digests: map[uint64]struct{}{}, done: make(chan struct{})}
 	close(empty.done)
 	empty.execution, err = c.registry.BeginBlock(parent.System, parent.Header, timeMs)
 	return empty, err
 }
 
-// ExecuteAhead speeds up the execution of a child of parent that starts with the eligible ones
-// of transactions and has a time near timeMs. Unless isFirst, they follow those of the previous
+// ExecuteAhead speeds up the execution of a child of parent that starts with the first copies of the eligible
+// transactions, and has a time near timeMs. Unless isFirst, they follow those of the previous
 // call, which must have returned. parent may be a pending head. Errors are left to Execute.
 func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.Transactions, isFirst bool) (executedCount int) {
 	head, view := c.AcquireView()
@@ -56,10 +59,17 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 	if err != nil {
 		return 0
 	}
-	next := &prefix{previous: previous, parent: parent, transactions: make(protocol.Transactions, len(positions)), done: make(chan struct{})}
+	next := &prefix{previous: previous, parent: parent, transactions: make(protocol.Transactions, 0, len(positions)), digests: previous.digests, done: make(chan struct{})}
 	defer close(next.done)
-	for index, position := range positions {
-		next.transactions[index] = transactions[position]
+	if len(next.digests) == 0 {
+		next.digests = make(map[uint64]struct{}, len(positions))
+	}
+	for _, position := range positions {
+		// The proposer excludes a second copy, such as that of an expiry from another validator. A collision only shortens the usable prefix.
+		digest, count := transactions[position].ID().Digest(), len(next.digests)
+		if next.digests[binary.LittleEndian.Uint64(digest[:])] = struct{}{}; len(next.digests) > count {
+			next.transactions = append(next.transactions, transactions[position])
+		}
 	}
 	// Each part keeps its own copies of the branches that it changes.
 	if !c.publishPrefix(next) || memorybudget.IsExceeded() {

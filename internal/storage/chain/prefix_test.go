@@ -69,6 +69,13 @@ func TestExecutionAheadKeepsReplayProtection(t *testing.T) {
 	require.Equal(t, 2, f.validateBlock(f.buildBlock(transfers[1:]...)).EarlyCount, "a proposer excludes the committed transfer too")
 }
 
+func TestExecutionAheadSkipsSecondCopiesAsAProposerDoes(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(1, 2, 3)
+	f.executeAhead(protocol.Transactions{transfers[0], transfers[0], transfers[1]}, protocol.Transactions{transfers[1], transfers[2]})
+	require.Equal(t, len(transfers), f.validateBlock(f.buildBlock(transfers...)).EarlyCount)
+}
+
 func TestExecutionAheadHidesNoViolation(t *testing.T) {
 	const triggerAmount = 666
 	f := newFixture(t)
