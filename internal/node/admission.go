@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 )
 
 // submission is one entry of a submitted or watched batch.
@@ -76,6 +77,9 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 		transaction, err := transactions[index], decodeErrors[index]
 		switch {
 		case unavailable != nil: // The rules of an old head prove nothing, but its receipts are final.
+		case err == nil && transaction.Format() == hold.Expire{}.Format() && !options.IsOwn:
+			// It needs neither authority nor funds, so anyone could fill blocks with premature ones.
+			err = protocol.NewRefusal(protocol.RefusalPermissionDenied, "only validators submit the expiry of a hold, by themselves after its deadline")
 		case err == nil:
 			err = n.chain.Registry().Check(head.System, transaction)
 		default: // The envelope of an inactive version is not malformed.

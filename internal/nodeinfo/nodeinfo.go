@@ -11,6 +11,8 @@ import (
 type SubmitOptions struct {
 	// HasPriority is described at mempool.Pool.AddWithPriority.
 	HasPriority bool
+	// IsOwn means that the node itself has built the batch, which may then have expiries of holds.
+	IsOwn bool
 	// MaxBlockTimeMs, unless 0, is the time of the last block whose state may admit the batch.
 	MaxBlockTimeMs uint64
 	// ChargeUsage, unless nil, may refuse the entry at index before ChargeGrowth. It is not called for a copy of a pending transaction.

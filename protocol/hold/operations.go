@@ -31,6 +31,9 @@ var (
 	ErrAboveHold     = errors.New("the amount exceeds the hold")
 )
 
+// ErrAboveOriginal is an error of Return.Validate.
+var ErrAboveOriginal = errors.New("the amount of the return exceeds the original")
+
 func newFormat(kind protocol.Kind) protocol.Format {
 	return protocol.Format{Version: record.Version, Kind: kind}
 }
@@ -157,7 +160,7 @@ func ReadReject(r *codec.Reader, account protocol.Address) Reject {
 	return operation
 }
 
-// Expire releases a hold after its deadline. Any key may sign it, because the block time has decided the outcome.
+// Expire releases a hold after its deadline. Any key may sign it, because the block time has decided the outcome. Validators submit it, and nodes refuse it from clients.
 type Expire struct {
 	Hold Hold
 }
@@ -167,15 +170,6 @@ func (Expire) Format() protocol.Format { return newFormat(KindExpire) }
 
 // EncodeTo implements codec.Encoder.
 func (o Expire) EncodeTo(w *codec.Writer) { o.Hold.encode(w) }
-
-// maxExpireLeadMs exceeds the longest block interval, so that an Expire can be submitted for the first block after the deadline.
-const maxExpireLeadMs = 15_000
-
-// ComputeMinExpiryMs returns the least expiry of its transaction that nodes admit. It keeps
-// the transaction out of all blocks that are more than 15 s before the deadline.
-func (o Expire) ComputeMinExpiryMs() uint64 {
-	return o.Hold.DeadlineMs + protocol.MaxValidityMs - maxExpireLeadMs
-}
 
 // Original is the payment that a Return repays. The record of a transfer has only a digest, so the return repeats its contents.
 type Original struct {
@@ -226,7 +220,7 @@ func (o Return) Validate(account protocol.Address) error {
 	case o.Transfer.Amount.IsZero():
 		return errors.New("amount of the return is 0")
 	case o.Transfer.Amount.Compare(o.Original.Amount) > 0:
-		return fmt.Errorf("amount of the return is %s units, which exceeds the original's %s", o.Transfer.Amount, o.Original.Amount)
+		return fmt.Errorf("%w: it is %s units, and the original has %s", ErrAboveOriginal, o.Transfer.Amount, o.Original.Amount)
 	default:
 		return cmp.Or(record.ValidateID(o.ID), o.Details.Validate(), new(o.Original.BuildDetails()).Validate(), validateReason(o.Reason))
 	}

@@ -22,16 +22,22 @@ type network struct {
 	*conformance.Chain
 	t *testing.T
 	// expirers has nil for a validator that is down.
-	expirers    []*Expirer
-	executedIDs map[protocol.TransactionID]bool
+	expirers []*Expirer
+	// pendingIDs are in flight: a copy of one adds nothing.
+	pendingIDs, executedIDs map[protocol.TransactionID]bool
 }
 
 // newNetwork reserves holdCount holds that last lifetimeMs from the genesis.
 func newNetwork(t *testing.T, validatorCount, holdCount int, lifetimeMs uint64) *network {
+	return newNetworkWithEntries(t, validatorCount, holdCount, lifetimeMs, func(protocol.Hash) bool { return true })
+}
+
+// newNetworkWithEntries uses only IDs whose deadline entries have a selected key.
+func newNetworkWithEntries(t *testing.T, validatorCount, holdCount int, lifetimeMs uint64, isSelected func(protocol.Hash) bool) *network {
 	payerCount := holdCount/conformance.OpeningBalance + 1
 	chain, err := conformance.NewChain(release.NewRegistry(), record.Version, []uint64{1}, payerCount)
 	require.NoError(t, err)
-	n := &network{Chain: chain, t: t, executedIDs: map[protocol.TransactionID]bool{}}
+	n := &network{Chain: chain, t: t, pendingIDs: map[protocol.TransactionID]bool{}, executedIDs: map[protocol.TransactionID]bool{}}
 	for range validatorCount {
 		n.expirers = append(n.expirers, new(Expirer))
 	}
@@ -40,7 +46,12 @@ func newNetwork(t *testing.T, validatorCount, holdCount int, lifetimeMs uint64) 
 	for payerIndex := range payerCount {
 		key := conformance.DeriveAccountKey(payerIndex)
 		for index := payerIndex; index < holdCount; index += payerCount {
-			transactions = append(transactions, chain.SignOperation(hold.Reserve{Terms: terms, Details: record.Details{ID: fmt.Sprint(index)}}, key))
+			id, entry := "", hold.DeadlineEntry{DeadlineMs: terms.DeadlineMs, Payer: key.PublicKey().Address()}
+			for attempt := 0; id == "" || !isSelected(entry.ComputeKey()); attempt++ {
+				id = fmt.Sprint(index, "-", attempt)
+				entry.Series = record.DeriveKey(id).Series
+			}
+			transactions = append(transactions, chain.SignOperation(hold.Reserve{Terms: terms, Details: record.Details{ID: id}}, key))
 		}
 	}
 	_, err = chain.AppendBlock("", chain.NewInput(transactions...))
@@ -78,14 +89,13 @@ func (n *network) collectSubmissions() (transactions protocol.Transactions, copy
 		submitted, err := expirer.BuildTransactions(State{
 			Genesis: n.System.Genesis, TimeMs: n.Header.TimeMs, BlockIntervalMs: n.System.Parameters.BlockIntervalMs,
 			ValidatorIndex: index, ValidatorCount: len(n.expirers), Reader: n.State, ListEntries: n.listEntries,
+			BlockHash: n.Header.ComputeHash(), IsExecuted: func(id protocol.TransactionID) (bool, error) { return n.executedIDs[id], nil },
 		})
 		require.NoError(n.t, err)
 		copyCount += len(submitted)
-		for _, encoded := range submitted {
-			transaction, err := protocol.DecodeTransaction(encoded)
-			require.NoError(n.t, err)
-			if !n.executedIDs[transaction.ID()] {
-				n.executedIDs[transaction.ID()], transactions = true, append(transactions, transaction)
+		for _, transaction := range submitted {
+			if !n.pendingIDs[transaction.ID()] && !n.executedIDs[transaction.ID()] {
+				n.pendingIDs[transaction.ID()], transactions = true, append(transactions, transaction)
 			}
 		}
 	}
@@ -100,6 +110,9 @@ func (n *network) collectSubmissions() (transactions protocol.Transactions, copy
 func (n *network) appendBlock(intervalMs uint64, transactions protocol.Transactions) {
 	input := n.NewInput(transactions...)
 	input.TimeMs = n.Header.TimeMs + intervalMs
+	for _, transaction := range transactions {
+		n.executedIDs[transaction.ID()] = true
+	}
 	_, err := n.AppendBlock("", input)
 	require.NoError(n.t, err)
 }
@@ -158,9 +171,8 @@ func TestLostAndPrematureExpiriesAreRepeated(t *testing.T) {
 	require.Equal(t, 10, n.countReserved())
 	lost, _ := n.collectSubmissions()
 	require.Len(t, lost, 10)
-	for range 3 {
-		n.appendBlock(1000, nil)
-	}
+	clear(n.pendingIDs)
+	n.appendBlock(1000, nil)
 	n.advance(1000)
 	require.Zero(t, n.countReserved())
 }
@@ -174,15 +186,44 @@ func TestScanSkipsAnotherEntryWithTheDeadlinePrefix(t *testing.T) {
 	require.Zero(t, n.countReserved())
 }
 
-func TestNodesRefuseAnExpiryThatIsValidLongBeforeTheDeadline(t *testing.T) {
-	n := newNetwork(t, 1, 1, 60_000)
-	values, err := n.State.GetMany([]protocol.Hash{record.ComputeStateKey(conformance.DeriveAddress(0), record.DeriveKey("0").Series)})
-	require.NoError(t, err)
-	stored, err := record.Decode(values[0])
-	require.NoError(t, err)
-	held, err := hold.DecodeContents(conformance.DeriveAddress(0), stored.HoldContents)
-	require.NoError(t, err)
-	admissions, err := n.Registry.Admit(n.System, n.State, protocol.Transactions{n.SignOperation(hold.Expire{Hold: held}, getSigningKey())})
-	require.NoError(t, err)
-	require.ErrorContains(t, admissions[0].Refusal, "long before the deadline")
+func TestFirstBlockAfterTheDeadlineReleasesAFewHoldsWithAThirdOfTheValidatorsDown(t *testing.T) {
+	for _, validatorCount := range []int{7, 10, 31} {
+		n := newNetwork(t, validatorCount, 150, 1500)
+		clear(n.expirers[:(validatorCount-1)/3])
+		n.advance(1000)
+		require.Zero(t, n.countReserved(), validatorCount)
+	}
+}
+
+func TestHoldsOfOneShardShareTheWholeWindow(t *testing.T) {
+	n := newNetworkWithEntries(t, 4, 5*windowSize, 1500, func(key protocol.Hash) bool { return key[len(protocol.DeadlineKeyPrefix)] == 0 })
+	n.advance(1000)
+	require.Zero(t, n.countReserved())
+}
+
+func TestTransactionsInFlightKeepTheirIDs(t *testing.T) {
+	n := newNetwork(t, 7, 100, 1500)
+	n.appendBlock(expiryStepMs-2000, nil)
+	transactions, _ := n.collectSubmissions()
+	for range 10 {
+		n.appendBlock(1000, nil)
+		further, copyCount := n.collectSubmissions()
+		require.Empty(t, further)
+		require.Positive(t, copyCount)
+	}
+	n.appendBlock(1000, transactions)
+	require.Zero(t, n.countReserved())
+}
+
+func TestUsedUpIDsDelayNoRelease(t *testing.T) {
+	n := newNetwork(t, 4, 10, 1500)
+	for range countedNonceCount + 2 {
+		transactions, _ := n.collectSubmissions()
+		require.Len(t, transactions, 10)
+		n.appendBlock(1, transactions)
+	}
+	// Unlike the validators that have submitted those, these have seen no attempt.
+	n.expirers = []*Expirer{{}, {}, {}, {}}
+	n.advance(1000)
+	require.Zero(t, n.countReserved())
 }

@@ -30,8 +30,8 @@ type resolution struct {
 	reason        string
 	// expiryMs is that of the transaction. It bounds the block time, which an early execution does not know.
 	expiryMs uint64
-	// isByParty means that the account is the payee or the resolver. isPremature is set in an expiry that nodes do not admit.
-	isByParty, isPremature bool
+	// isByParty means that the account is the payee or the resolver.
+	isByParty bool
 }
 
 // newResolution takes the encoding of ended from the front of payload, which trailerSize bytes follow.
@@ -62,10 +62,8 @@ func decodeReject(r *codec.Reader, from origin) rules.Instruction {
 func decodeExpire(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
 	v1.CheckSingleSigner(r, transaction)
 	payload := *r
-	operation := hold.Expire{Hold: hold.ReadHold(r)}
-	instruction := newResolution(origin{transaction: transaction, sender: signer}, &operation.Hold, record.StatusExpired, payload, 0)
-	instruction.isPremature = instruction.expiryMs < operation.ComputeMinExpiryMs()
-	return instruction
+	ended := hold.ReadHold(r)
+	return newResolution(origin{transaction: transaction, sender: signer}, &ended, record.StatusExpired, payload, 0)
 }
 
 func (e *resolution) AddKeys(keys *protocol.KeyList) {
@@ -96,8 +94,6 @@ func (e *resolution) Admit(_ *rules.System, values [][]byte) *protocol.Refusal {
 		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s has no hold with this payment ID and these terms", e.entry.Payer)
 	case stored.Status != record.StatusReserved && !e.isByParty:
 		return protocol.NewRefusal(protocol.RefusalUnknownSender, "the hold of %s has ended", e.entry.Payer)
-	case e.isPremature:
-		return protocol.NewRefusal(protocol.RefusalUnknownSender, "the transaction is valid long before the deadline %d of the hold", e.entry.DeadlineMs)
 	default:
 		return nil
 	}
