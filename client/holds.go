@@ -184,8 +184,15 @@ func (c *Client) endHold(ctx context.Context, account protocol.Address, operatio
 	if err != nil {
 		return HoldResult{}, err
 	}
-	committed, err := c.signAndSubmit(ctx, account, operation, signers)
-	return c.ResolveHoldSubmission(ctx, contents, committed.Receipt, err)
+	submit := func() (HoldResult, error) {
+		committed, err := c.signAndSubmit(ctx, account, operation, signers)
+		return c.ResolveHoldSubmission(ctx, contents, committed.Receipt, err)
+	}
+	if result, err := submit(); GetRefusalCode(err) != protocol.RefusalUnknownSender {
+		return result, err
+	}
+	// The hold is proven to be reserved, so the node may have lagged. Only one that has the block of that proof can refuse again.
+	return submit()
 }
 
 var holdStatusesByKind = map[string]PaymentStatus{

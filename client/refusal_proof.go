@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/record"
 )
 
 // isRefusalProven reports whether the bytes of s are invalid in every state, so
@@ -26,12 +29,25 @@ type stateCondition struct {
 
 func isAbsent(value []byte) bool { return value == nil }
 
+// newMissingHoldCondition is met if the payer lacks the hold that ending names. Had a copy
+// ended that hold, its record would be retained beyond the copy's expiry.
+func newMissingHoldCondition(ending payment.Payment) stateCondition {
+	return stateCondition{record.ComputeStateKey(ending.Hold.Payer, ending.Key.Series), func(value []byte) bool {
+		var contents codec.Writer
+		ending.Hold.EncodeContents(&contents)
+		stored, err := record.Decode(value)
+		return err == nil && !bytes.Equal(stored.HoldContents, contents)
+	}}
+}
+
 // listRefusalConditions returns conditions that jointly make every node refuse
 // s.transaction, or nil if state proofs cannot confirm code. Assets and balance entries
 // are never removed, so conditions that a state meets were also met before it.
 func (d *dispatcher) listRefusalConditions(s *submission, code protocol.RefusalCode) (conditions []stateCondition) {
 	decoded, err := payment.Decode(s.transaction.Body())
-	if decoded.Kind == payment.KindReserve {
+	if decoded.EndsHold() && code == protocol.RefusalUnknownSender {
+		return []stateCondition{newMissingHoldCondition(decoded)}
+	} else if decoded.Kind == payment.KindReserve {
 		decoded.Legs = []payment.Leg{{From: &decoded.Hold.Payer, To: &decoded.Hold.Payee, Asset: decoded.Hold.Asset}} // Nodes admit it as they would this transfer.
 	}
 	switch {

@@ -11,16 +11,17 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// loseFirstCopy lets node 0 receive a transfer and fail. Node 1 then refuses it with code.
-func loseFirstCopy(t *testing.T, key *protocol.PrivateKey, transfer protocol.Transfer, code protocol.RefusalCode) (*cluster, chan submitResult) {
+// loseFirstCopy lets node 0 receive an operation and fail. Node 1 then refuses it with code.
+func loseFirstCopy(t *testing.T, key *protocol.PrivateKey, operation protocol.Operation, code protocol.RefusalCode) (*cluster, chan submitResult) {
 	c := newCluster(t, 2)
 	c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: code != protocol.RefusalMalformed})
 	c.nodes[1].SetBehavior(newRefusingBehavior(code))
 	ledger := c.newClient(Config{})
-	transaction, err := ledger.Sign(transfer, key)
+	transaction, err := ledger.Sign(operation, key)
 	require.NoError(t, err)
 	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction}, WithFirstSubmission())
 	c.waitForPending(0, 1)
@@ -61,6 +62,25 @@ func TestStateProofDecidesRefusalAfterLostCopy(t *testing.T) {
 			c.nodes[1].SetBehavior(apitest.Behavior{})
 			c.StartCommitting(testBlockInterval, apitest.BlockOptions{Writes: []trie.Entry{entry}})
 			c.requireReceipts(results, c.GenesisCommittee)
+		})
+	}
+}
+
+func TestAbsentHoldDecidesRefusalAfterLostCopy(t *testing.T) {
+	t.Parallel()
+	key, amount := protocol.GenerateKey(), protocol.NewAmount(1)
+	held := hold.Hold{
+		Payer: protocol.Address{1}, Label: hold.Label{ID: "order-1"},
+		Terms: hold.Terms{DeadlineMs: 1, DurationMs: 1000, Payee: key.PublicKey().Address(), Amount: amount},
+	}
+	payerBalance := trie.Entry{Key: protocol.ComputeBalanceKey(held.Payer, 0), Value: codec.Encode(amount)}
+	for name, operation := range map[string]protocol.Operation{"settle": hold.Settle{Hold: held, Amount: amount}, "reject": hold.Reject{Hold: held}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, results := loseFirstCopy(t, key, operation, protocol.RefusalUnknownSender)
+			c.waitForPending(1, 1)
+			c.StartCommitting(testBlockInterval, apitest.BlockOptions{Writes: []trie.Entry{payerBalance}})
+			requireInconclusiveRefusal(t, protocol.RefusalUnknownSender, (<-results).err)
 		})
 	}
 }

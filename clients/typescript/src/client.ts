@@ -6,6 +6,7 @@ import { createKeyQuery, readCurrentState, type StateQuery } from "./current-sta
 import { encodeBytes32, hexToBytes } from "./encoding.js";
 import { OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
 import type { Hold } from "./hold-formats.js";
+import { streamHolds, type HoldBatch, type HoldQuery } from "./hold-stream.js";
 import {
   Holds,
   selectStartMs,
@@ -298,7 +299,16 @@ export class Client {
     return this.#holds.getHold(payer, paymentId);
   }
 
-  /** Is payOnce for a return of a transfer or a settled hold. Repeat it with `original` once that payment's record may be pruned. */
+  /**
+   * Yields each beginning and end of a hold once, in order, also across failover, as soon as its block is committed.
+   * It reads the account's statement, so that none is omitted is the node's claim. It yields a batch at least for each
+   * new block, and throws after timeoutMs without one: resume it from the last `next`.
+   */
+  streamHolds(query: HoldQuery): AsyncGenerator<HoldBatch, void> {
+    return streamHolds(this.#pool, { ...query, address: formatAddress(parseAddress(query.address)) });
+  }
+
+  /** Is payOnce for a return of a transfer or a settled hold. */
   async returnPayment(
     paymentId: string,
     repayment: Repayment,

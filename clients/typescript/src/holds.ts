@@ -15,11 +15,13 @@ import {
 import { deriveKeyOfId, validatePaymentId } from "./idempotency.js";
 import { formatAddress, parseAddress, selectAccount, type Signer } from "./keys.js";
 import { throwLookupError, type PaymentContext } from "./payment-context.js";
-import { identifyPayment } from "./payment-status.js";
+import type { Operation } from "./operations.js";
+import { identifyPayment, type IdentifiedPayment } from "./payment-status.js";
 import type { PaymentResult } from "./payments.js";
 import type { Receipt } from "./receipt.js";
 import type { RecordedPayments } from "./recorded-payments.js";
 import { computeRecordKey, decodeRecord, findHoldStatus, type HoldStatus } from "./records.js";
+import { fetchStatement, fetchStatementRange } from "./statement.js";
 
 /** Without deadlineMs, the hold ends durationMs after the current block time. */
 export type Reservation = Omit<Reserve, "type" | "paymentId" | "deadlineMs"> & { deadlineMs?: bigint };
@@ -112,7 +114,7 @@ export class Holds {
     return this.#resolveReceipt(operation, findHold(operation, payer)!, receipt);
   }
 
-  async endHold(operation: HoldEnding, signers: readonly Signer[]): Promise<HoldResult> {
+  async endHold(operation: HoldEnding, signers: readonly Signer[], isRetry = false): Promise<HoldResult> {
     const { hold } = operation;
     try {
       return await this.#resolveReceipt(
@@ -128,9 +130,11 @@ export class Holds {
       // Nodes refuse it for a hold that has ended, so the state may be the answer.
       const state =
         code === "unknown_sender" && (await this.getHold(hold.payer, hold.paymentId).catch(throwLookupError));
-      if (!state || state.status === "reserved" || !equalBytes(encodeHold(state.hold), encodeHold(hold)))
-        throw error;
-      return requireOutcome(operation, state);
+      if (!state || !equalBytes(encodeHold(state.hold), encodeHold(hold))) throw error;
+      if (state.status !== "reserved") return requireOutcome(operation, state);
+      if (isRetry) throw error;
+      // The node may have lagged. Only one that has the block of that proof can refuse again.
+      return this.endHold(operation, signers, true);
     }
   }
 
@@ -168,7 +172,7 @@ export class Holds {
     const found =
       "original" in repayment
         ? repayment
-        : await this.#findOriginal(repayment.to, repayment.originalId, identified.owner);
+        : await this.#findOriginal(repayment.to, repayment.originalId, identified);
     const operation = {
       ...repayment,
       type: "return",
@@ -182,8 +186,9 @@ export class Holds {
   async #findOriginal(
     payer: string,
     id: string,
-    payee: string,
+    repayment: IdentifiedPayment,
   ): Promise<{ original: Original; assetId: number }> {
+    const payee = repayment.owner;
     const state = await this.getHold(payer, id).catch(throwLookupError);
     const consumer = state
       ? undefined
@@ -192,12 +197,36 @@ export class Holds {
       state?.status === "settled"
         ? { ...state.hold, amount: state.settledAmount }
         : consumer?.payment.type === "transfer" && consumer.payment;
-    if (!paid || !paid.paymentId || !isSameAddress(paid.to, payee))
-      throw new RangeError(
-        `${payer} has no record of a transfer or a settled hold to ${payee} with the ID ${JSON.stringify(id)}`,
-      );
-    const { amount, paymentId, reference, messageDigest, assetId } = paid;
-    return { original: { amount, paymentId, reference, messageDigest }, assetId };
+    if (paid && paid.paymentId && isSameAddress(paid.to, payee)) {
+      const { amount, paymentId, reference, messageDigest, assetId } = paid;
+      return { original: { amount, paymentId, reference, messageDigest }, assetId };
+    }
+    // The original's record may have been pruned since this return succeeded, and a repetition must still learn that it is paid.
+    const earlier = await this.#findOwnOperation(repayment).catch(throwLookupError);
+    if (
+      earlier?.type === "return" &&
+      isSameAddress(earlier.to, payer) &&
+      deriveKeyOfId(earlier.original.paymentId) === deriveKeyOfId(id)
+    )
+      return earlier;
+    throw new RangeError(
+      `${payer} has no record of a transfer or a settled hold to ${payee} with the ID ${JSON.stringify(id)}`,
+    );
+  }
+
+  /** Returns the operation that has consumed the ID of repayment, if any has. */
+  async #findOwnOperation({
+    owner,
+    paymentId,
+    idempotencyKey,
+  }: IdentifiedPayment): Promise<Operation | undefined> {
+    const { pool } = this.context;
+    const { status, lastWriteHeight: height } = await this.context.getKeyStatus(owner, idempotencyKey);
+    if (status !== "consumed") return undefined;
+    const entries = await fetchStatementRange(owner, height, height, (query) =>
+      pool.runWithFailover((node) => fetchStatement(pool, node, { ...query, paymentId })),
+    );
+    return entries.find(({ movedLegs }) => movedLegs[0]?.from === owner)?.operation;
   }
 }
 

@@ -17,6 +17,7 @@ export {
   type Repayment,
   type Reservation,
 } from "./holds.js";
+export type { HoldBatch, HoldQuery } from "./hold-stream.js";
 export { generateSeries, type KeyStatus } from "./idempotency.js";
 export {
   createSigner,

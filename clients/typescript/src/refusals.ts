@@ -3,8 +3,11 @@ import type { Header } from "./blocks.js";
 import { decodeTransaction } from "./decoding.js";
 import { equalBytes, hexToBytes, Reader } from "./encoding.js";
 import { VerificationError } from "./errors.js";
-import { computeHash, formatAddress, isValidSignature } from "./keys.js";
+import { encodeHold } from "./hold-formats.js";
+import { deriveKeyOfId } from "./idempotency.js";
+import { computeHash, formatAddress, isValidSignature, parseAddress } from "./keys.js";
 import { OPERATION_KINDS } from "./operations.js";
+import { computeRecordKey, decodeRecord } from "./records.js";
 import { computeAssetKey, computeBalanceKey } from "./state.js";
 import { readBody } from "./transaction.js";
 
@@ -48,7 +51,19 @@ export async function proveRefusal(
   // Versions, assets and balance entries are never removed, so only an issuer depends on `start`.
   if (code === "feature_not_active") return end.nextVersion < body.formatVersion;
   if (code !== "unknown_asset" && code !== "unknown_sender") return false;
-  const debits = readDebits(body);
+  const { account, operation } = decodeTransaction(transaction);
+  if (code === "unknown_sender" && operation && "hold" in operation) {
+    // Had a copy ended the hold, its record would be retained beyond the copy's expiry.
+    const { hold } = operation;
+    const stored = decodeRecord(
+      (await readState(computeRecordKey(hold.payer, deriveKeyOfId(hold.paymentId)))).value,
+    )?.hold;
+    return !stored || !equalBytes(encodeHold({ payer: hold.payer, ...stored }), encodeHold(hold));
+  }
+  const debits =
+    operation?.type === "reserve" || operation?.type === "return"
+      ? [{ account: parseAddress(account), assetId: operation.assetId }]
+      : readDebits(body);
   if (!debits[0]) return false;
   if (code === "unknown_asset")
     return !(await readState(computeAssetKey(Math.max(...debits.map(({ assetId }) => assetId))))).value;

@@ -11,7 +11,9 @@ import {
   parseKeyFile,
   PaymentConflictError,
   TransactionFailedError,
+  type Position,
 } from "../src/index.js";
+import { proveRefusal } from "../src/refusals.js";
 import { generateSigner } from "./fake-nodes.js";
 import { OPENING_BALANCE, startNetwork } from "./harness.js";
 
@@ -80,4 +82,57 @@ test("holds end once, returns are bounded, and every reader handles both", async
     closing: await client.getBalance(to, 0),
   });
   assert.equal((await client.getStatement({ address: to, paymentId: "expired" })).entries.length, 2);
+});
+
+test("a payee resumes the stream of holds, also at another node", { timeout: 120_000 }, async (context) => {
+  const network = await startNetwork(context, { initialVersion: 6, maxVersion: 6 });
+  const createClient = () =>
+    new Client({
+      genesisHash: network.genesis_hash,
+      endpoints: network.validators.map(({ endpoint }) => ({ url: endpoint })),
+    });
+  const payerSigner = parseKeyFile(readFileSync(network.accounts[1]!.key_path, "utf8"));
+  const [client, payeeSigner] = [createClient(), generateSigner()];
+  const address = deriveAddress(payeeSigner.publicKey);
+  const terms = { to: address, assetId: 0, amount: 100n, durationMs: 60_000n };
+  let from: Position | undefined;
+  // Each call is a payee that has restarted with only its position.
+  const receiveEntry = async () => {
+    for await (const { entries, next } of createClient().streamHolds({ address, from })) {
+      from = next;
+      if (entries.length === 0) continue;
+      assert.equal(entries.length, 1);
+      return entries[0]!;
+    }
+    assert.fail("a stream without toHeight has ended");
+  };
+
+  const received = receiveEntry();
+  await assert.rejects(
+    client.reserve("overdraft", { ...terms, amount: OPENING_BALANCE + 1n }, [payerSigner]),
+    TransactionFailedError,
+  );
+  await client.payOnce("transfer", { type: "transfer", to: address, assetId: 0, amount: 1n }, [payerSigner]);
+  const reserved = await client.reserve("settled", terms, [payerSigner]);
+  const { hold, receipt } = await received;
+  assert.deepEqual(
+    [hold.paymentId, hold.deadlineMs, receipt.height],
+    ["settled", reserved.hold.deadlineMs, reserved.height],
+  );
+  await client.settleHold(hold, {}, [payeeSigner]);
+  assert.equal((await receiveEntry()).operation.type, "settle");
+
+  process.kill(network.validators[0]!.process_id, "SIGKILL");
+  await client.reserve("expired", { ...terms, durationMs: 6000n }, [payerSigner]);
+  assert.equal((await receiveEntry()).operation.type, "reserve");
+  assert.equal((await receiveEntry()).operation.type, "expire");
+  const types = [];
+  for await (const { entries } of client.streamHolds({ address: hold.payer, toHeight: from!.height - 1n }))
+    types.push(...entries.map(({ operation }) => operation.type));
+  assert.deepEqual(types, ["reserve", "settle", "reserve", "expire"]);
+
+  // After a lost copy, a call waits for this proof.
+  const settlement = await client.signTransaction({ type: "settle", hold, amount: 1n }, [payeeSigner]);
+  const header = { nextVersion: 6 } as Parameters<typeof proveRefusal>[2]["end"];
+  assert.ok(await proveRefusal(settlement, "unknown_sender", { end: header }, async () => ({ header })));
 });

@@ -134,6 +134,13 @@ test("a network that began at version 6", { timeout: 300_000 }, async (context) 
   };
   assert.equal((await client.payOnce("dated", dated, [issuer])).receipt.code, "succeeded");
 
+  const [refunder] = await createPayers<[Signer]>(1);
+  const refunded = { ...dated, to: getAddress(refunder) };
+  await client.payOnce("refunded", refunded, [issuer]);
+  const refund = () =>
+    client.returnPayment("refund", { to: dated.account, originalId: "refunded", amount: 1n }, [refunder]);
+  assert.equal((await refund()).receipt.code, "succeeded");
+
   await context.test("a payment and its repetition are one request each", async (context) => {
     const payment = {
       ...createTransfer(),
@@ -372,6 +379,11 @@ test("a network that began at version 6", { timeout: 300_000 }, async (context) 
       "canceled",
     );
     assert.equal(await getStatus("dated", dated), "unknown");
+  });
+
+  await context.test("a repeated return is paid after the original's record is pruned", async () => {
+    await waitUntil(async () => (await getStatus("refunded", refunded)) !== "paid");
+    assert.equal((await refund()).receipt.code, "already_paid");
   });
 });
 
