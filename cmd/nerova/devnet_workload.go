@@ -56,6 +56,9 @@ func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags.Float64Var(&workload.ConflictShare, "conflict-share", 0, "share of lines that use an earlier payment ID with another amount or letter case")
 	flags.Float64Var(&workload.ResignShare, "resign-share", 0, "share of lines that sign an earlier keyed payment again, or repeat one with a payment ID")
 	flags.Float64Var(&workload.CancelShare, "cancel-share", 0, "share of lines that cancel the key or the ID of an earlier payment")
+	flags.Float64Var(&workload.HoldShare, "hold-share", 0, "share of new payments that are holds, which later lines settle, reject or let expire (protocol version 6)")
+	flags.Float64Var(&workload.ReturnShare, "return-share", 0, "share of settled holds and transfers with an ID that later lines return")
+	flags.Float64Var(&workload.FreezeShare, "freeze-share", 0, "share of lines that freeze a sender's balance for up to 3 s (protocol version 4)")
 	f.generatorFlags = flags
 	commandFlags.AddFlagSet(flags)
 }

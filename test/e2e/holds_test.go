@@ -248,35 +248,56 @@ func TestExactlyOneOutcomeOfAHoldWinsUnderFaultsAndFreezes(t *testing.T) {
 	n.requireModelAgreement()
 }
 
-func TestValidatorsThatStartedFromSnapshotsReleaseHoldsWithOneOfThemDown(t *testing.T) {
+// The deadlines are spread over a long time, so that some follow the last snapshot however long that takes.
+func TestValidatorsThatStartedFromSnapshotsReleaseHoldsWithinTwoBlocks(t *testing.T) {
 	t.Parallel()
-	network, ledger := startNetwork(t, newFastScenario(4, latestRelease))
-	n := &testNetwork{Network: network, t: t, client: ledger}
-	states, errorList := make([]client.HoldState, 100), make([]error, 100)
-	var group sync.WaitGroup
-	for index := range states {
-		group.Go(func() {
-			var result client.HoldResult
-			result, errorList[index] = ledger.Reserve(t.Context(), newReservation(fmt.Sprint(index), 2, 15*time.Second), loadgen.DeriveKey(1))
-			states[index] = result.HoldState
+	const deadlineGap, observedCount = 300 * time.Millisecond, 10
+	network, ledger := startNetwork(t, scenario.New(4, latestRelease))
+	n, ctx := &testNetwork{Network: network, t: t, client: ledger}, t.Context()
+	holds, startTime := make([]hold.Hold, 500), time.Now().Add(10*time.Second)
+	var group errgroup.Group
+	for index := range holds {
+		group.Go(func() error {
+			reservation := newReservation(fmt.Sprint(index), 2, time.Hour)
+			reservation.Deadline = startTime.Add(time.Duration(index) * deadlineGap)
+			result, err := ledger.Reserve(ctx, reservation, loadgen.DeriveKey(1))
+			holds[index] = result.Hold
+			return err
 		})
 	}
-	group.Wait()
-	require.NoError(t, errors.Join(errorList...))
-	for index := range 3 {
+	require.NoError(t, group.Wait())
+	for index := range 4 {
 		n.editConfig(index, func(settings *config.Config) { settings.GenesisBalances, settings.Sync.MinSnapshotGap = "", 1 })
 		n.applyAction(scenario.WipeDisk, index)
-		require.NoError(t, network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
+		require.NoError(t, network.WaitUntilVoting(ctx, time.Now().Add(waitTimeout)))
 		require.Equal(t, 1, n.countLogLines(index, "loaded a snapshot"))
 	}
 	n.applyAction(scenario.Kill, 3)
-	for _, reserved := range states {
-		waitUntil(t, func() bool {
-			state, err := ledger.GetHold(t.Context(), reserved.Payer, reserved.ID)
-			return err == nil && state.IsReleased && state.Status == client.HoldExpired
-		})
+	n.waitForBlocks(2)
+
+	// The observed holds are the next to expire. The stream ends with the second block after the last of their deadlines.
+	firstHeight := n.getStatus(0).GetHeight()
+	var blockTimesMs []uint64
+	var endIndex int
+	for block, err := range ledger.StreamBlocks(ctx, client.BlockRange{From: firstHeight, HeadersOnly: true}) {
+		require.NoError(t, err)
+		if blockTimesMs = append(blockTimesMs, block.Header.TimeMs); endIndex == 0 {
+			endIndex = slices.IndexFunc(holds, func(held hold.Hold) bool { return held.DeadlineMs >= block.Header.TimeMs }) + observedCount
+		} else if blockTimesMs[len(blockTimesMs)-2] > holds[endIndex-1].DeadlineMs {
+			break
+		}
 	}
-	balance, err := ledger.GetBalance(t.Context(), deriveAddress(1), 0)
+	for index, held := range holds[:endIndex] {
+		state, err := ledger.GetHold(ctx, held.Payer, held.ID)
+		require.NoError(t, err)
+		require.True(t, state.IsReleased && state.Status == client.HoldExpired, held.ID)
+		if dueOffset, _ := slices.BinarySearch(blockTimesMs, held.DeadlineMs+1); index >= endIndex-observedCount {
+			require.LessOrEqual(t, state.RecordHeight, firstHeight+uint64(dueOffset)+1, held.ID)
+		}
+	}
+	balance, err := ledger.GetBalance(ctx, deriveAddress(1), 0)
 	require.NoError(t, err)
-	require.Equal(t, testAccounts.InitialBalance, balance.Amount)
+	total, _ := balance.Amount.Add(balance.Held)
+	require.Equal(t, testAccounts.InitialBalance, total)
+	require.LessOrEqual(t, balance.Held.BigInt().Int64(), int64(10*(len(holds)-endIndex)))
 }

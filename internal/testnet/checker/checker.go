@@ -73,7 +73,8 @@ type HistorySummary struct {
 	LineCount    uint64         `json:"line_count"`
 	ReadCount    uint64         `json:"read_count"`
 	// PaidLines holds each HistoryRecord.PaymentLine that a line of this machine paid.
-	PaidLines lineSet `json:"paid_lines,omitempty"`
+	PaidLines lineSet    `json:"paid_lines,omitempty"`
+	Holds     HoldCounts `json:"holds,omitzero"`
 }
 
 // Checker takes the chain block by block, then the history. It retains no
@@ -85,6 +86,7 @@ type Checker struct {
 	signatures *sigverify.Verifier
 	executions executionIndex
 	readiness  *readinessTally
+	holds      holdTracker
 	// repeatedCalls holds the calls of PayOnce that share an ID, by HistoryRecord.PaymentLine.
 	repeatedCalls map[uint64][]paymentCall
 	// replay is nil without the model.
@@ -100,7 +102,7 @@ func NewChecker(config Config) (*Checker, error) {
 	checkpoint := config.Genesis.Checkpoint()
 	c := &Checker{
 		config: config, signatures: sigverify.New(), executions: newExecutionIndex(cmp.Or(config.LastLine, math.MaxUint32)),
-		readiness: newReadinessTally(config.Genesis.Version, config.Genesis.Parameters), repeatedCalls: map[uint64][]paymentCall{},
+		readiness: newReadinessTally(config.Genesis.Version, config.Genesis.Parameters), repeatedCalls: map[uint64][]paymentCall{}, holds: newHoldTracker(),
 	}
 	c.summary.ShardCount = config.ShardCount
 	c.summary.Blocks = []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}
@@ -156,6 +158,7 @@ func (c *Checker) AddBlock(record *blocklog.Record) {
 	if header.Height <= c.config.InitialHeight && block.HasVerifiedSignatures {
 		block.SentCount = block.ClientCount
 	}
+	c.trackHolds(record)
 	if c.replay != nil {
 		c.replay.replayBlock(record)
 	}

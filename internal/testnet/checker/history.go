@@ -35,8 +35,12 @@ func (c *Checker) CheckHistory(historyPath string, reads loadgen.Reads) (*Histor
 }
 
 func (c *Checker) checkRecord(record *loadgen.HistoryRecord) {
-	if record.Payment != nil {
-		if executed := c.checkPaymentCall(record); record.HasReceipt() {
+	if record.IsCall() {
+		checkCall := c.checkPaymentCall
+		if record.Hold != nil {
+			checkCall = c.checkHoldCall
+		}
+		if executed := checkCall(record); record.HasReceipt() {
 			c.checkReceipt(record, executed)
 		}
 		return
@@ -84,7 +88,7 @@ func (c *Checker) checkReceipt(record *loadgen.HistoryRecord, executed *executio
 // with the same bytes: the SDK returns no refusal while its own copy may commit.
 func (c *Checker) checkRefusal(record *loadgen.HistoryRecord, executed *execution) {
 	code := protocol.RefusalCode(record.Code)
-	hasOtherSubmission := record.IsResubmitted || record.Op == loadgen.KindResubmit && record.Payment == nil
+	hasOtherSubmission := record.IsResubmitted || record.Op == loadgen.KindResubmit && !record.IsCall()
 	if executed != nil && (!code.IsRetryable() || !hasOtherSubmission) {
 		c.summary.Violations.addf(KindWrongRefusal, "line %d was refused with %s, but executed at height %d", record.Line, code, executed.height)
 	} else if isContentRefusal(code) && record.PermittedRefusal == "" {

@@ -3,6 +3,7 @@ package checker
 import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 )
 
 // indexPageSize trades the size of the page map against the space that an
@@ -80,7 +81,9 @@ func (x executionIndex) addExecution(transaction *protocol.Transaction, entry ex
 	if nonce > x.lastLine {
 		added := &sparseExecution{entry, hashPaymentContents(transaction)}
 		x.sparse[entry.fingerprint] = added
-		return (added.contentsHash == 0 || entry.code == protocol.ResultNotMigrated) && !isValidatorOperation(transaction)
+		kind := transaction.Format().Kind
+		isPayment := added.contentsHash != 0 || kind == hold.KindReserve || kind == hold.KindReject
+		return (!isPayment || entry.code == protocol.ResultNotMigrated) && !isValidatorOperation(transaction)
 	}
 	page := x.pages[nonce/indexPageSize]
 	if page == nil {

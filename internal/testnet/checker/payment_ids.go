@@ -86,6 +86,7 @@ func (c *Checker) checkPaymentCall(record *loadgen.HistoryRecord) *execution {
 	}
 	if record.Outcome == loadgen.OutcomeRefused {
 		c.checkRefusal(record, call.paid)
+		c.checkOriginalLookup(record)
 	}
 	if record.Height > c.Height() {
 		call.Status, call.IsPaid = "", false // The payment may be in an unread block, which EvaluateRun reports.

@@ -58,8 +58,9 @@ type Verdict struct {
 	// LongestGapMs is the longest time without a commit, with or without a quorum.
 	LongestGapMs int64 `json:"longest_gap_ms"`
 	// LongestNonEmptyGapMs is the longest time between blocks with client transactions.
-	LongestNonEmptyGapMs int64  `json:"longest_non_empty_gap_ms"`
-	Checked              Counts `json:"checked"`
+	LongestNonEmptyGapMs int64      `json:"longest_non_empty_gap_ms"`
+	Checked              Counts     `json:"checked"`
+	Holds                HoldCounts `json:"holds,omitzero"`
 	// MissedVoteCounts is indexed by the validators of genesis.
 	MissedVoteCounts []int `json:"-"`
 }
@@ -130,7 +131,7 @@ func (e *evaluation) mergeHistory(source string, history *HistorySummary) {
 	e.Checked.Reads += history.ReadCount
 	e.commonHeight = min(e.commonHeight, len(history.Blocks)-1)
 	if len(history.ModelDigests) > len(e.digests) {
-		e.digests = history.ModelDigests
+		e.digests, e.Holds = history.ModelDigests, history.Holds
 	}
 	for _, summary := range history.Blocks {
 		block := e.mergeHeader(source, summary.HeaderSummary)

@@ -46,8 +46,10 @@ const (
 	KindDuplicateExecution Kind = "duplicate_execution"
 	// KindDoublePayment means that two signed copies of one keyed payment succeed, even if different
 	// machines sent them or no client got an answer. Copies are related by trace line, not by key.
-	// It also means that calls of PayOnce with one payer and ID paid twice.
+	// It also means that calls of PayOnce with one payer and ID paid twice, or that a hold began or ended twice.
 	KindDoublePayment Kind = "double_payment"
+	// KindLateRelease means that the funds of a hold are still held maxReleaseDelayMs after its deadline.
+	KindLateRelease Kind = "late_release"
 	// KindUnsentTransaction means that a block has a client transaction that no history lists. Blocks
 	// that were on disk before the run are exempt.
 	KindUnsentTransaction Kind = "unsent_transaction"

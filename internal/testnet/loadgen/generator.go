@@ -61,6 +61,12 @@ type Workload struct {
 	// ResignShare is the share of lines that sign an earlier keyed payment again or repeat
 	// one with an ID, and CancelShare that of the lines that cancel a key or an ID.
 	ResignShare, CancelShare float64
+	// HoldShare is the share of new payments that are reservations. Later lines settle or reject most of them.
+	HoldShare float64
+	// ReturnShare is the share of the settlements of holds, and of the transfers with an ID, that later lines return.
+	ReturnShare float64
+	// FreezeShare is the share of lines that freeze a sender's balance for up to 3 s.
+	FreezeShare float64
 }
 
 // GenerateTrace returns the trace of workload. It is generated on each use, not stored.
@@ -93,10 +99,16 @@ func (w Workload) validate() error {
 	checkRange("payment ID share", w.PaymentIDShare, 1)
 	checkRange("dated share", w.DatedShare, 1)
 	checkRange("conflict share", w.ConflictShare, 1)
+	checkRange("hold share", w.HoldShare, 1)
+	checkRange("return share", w.ReturnShare, 1)
+	checkRange("freeze share", w.FreezeShare, 1)
+	if w.HoldShare+w.PaymentIDShare == 0 && w.ReturnShare > 0 {
+		err = errors.Join(err, errors.New("return share needs a hold share or a payment ID share above 0"))
+	}
 	if w.KeyedShare+w.PaymentIDShare == 0 && w.CancelShare+w.ResignShare > 0 {
 		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share or a payment ID share above 0"))
 	}
-	if w.PaymentIDShare == 0 && w.DatedShare+w.ConflictShare > 0 {
+	if w.PaymentIDShare == 0 && (w.ConflictShare > 0 || w.DatedShare > 0 && w.HoldShare == 0) {
 		err = errors.Join(err, errors.New("dated share and conflict share need a payment ID share above 0"))
 	}
 	remainingMs := float64(maxDurationMs)
@@ -120,13 +132,16 @@ type generator struct {
 	repeatableLines []uint64
 	// idPayments holds the payments with an ID, if ConflictShare needs them.
 	idPayments []Operation
+	// holdRandom is the stream of holds, returns and freezes, and followUps their later lines, in order of time.
+	holdRandom *rand.Rand
+	followUps  []Operation
 }
 
 func (w Workload) generateOperations(yield func(Operation, error) bool) {
 	random := rand.New(rand.NewPCG(w.Seed, 0))
 	g := generator{
 		Workload: w, random: random, keyRandom: rand.New(rand.NewPCG(w.Seed, 1)), nodeOrder: random.Perm(w.NodeCount),
-		accounts: NewZipf(w.Header.Accounts, w.AccountSkew), nodes: NewZipf(uint64(w.NodeCount), w.NodeSkew),
+		accounts: NewZipf(w.Header.Accounts, w.AccountSkew), nodes: NewZipf(uint64(w.NodeCount), w.NodeSkew), holdRandom: rand.New(rand.NewPCG(w.Seed, 2)),
 	}
 	line, startMs := uint64(firstOperationLine), int64(0)
 	for _, phase := range w.Phases {
@@ -166,8 +181,10 @@ func (g *generator) drawConflict(scheduled Operation) Operation {
 }
 
 func (g *generator) drawOperation(line uint64, atMs int64) Operation {
-	operation := Operation{Line: line, AtMs: atMs, Node: g.drawNode()}
+	operation, isFollowUp := g.takeFollowUp(Operation{Line: line, AtMs: atMs, Node: g.drawNode()})
 	switch {
+	case isFollowUp:
+		return operation
 	case line > firstOperationLine && g.drawBool(g.ResubmitShare):
 		operation.Kind, operation.TargetLine = KindResubmit, firstOperationLine+g.random.Uint64N(line-firstOperationLine)
 		return operation
@@ -179,6 +196,10 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 		return operation
 	case len(g.idPayments) > 0 && g.keyRandom.Float64() < g.ConflictShare:
 		return g.drawConflict(operation)
+	case g.FreezeShare > 0 && g.holdRandom.Float64() < g.FreezeShare:
+		return g.drawFreeze(operation)
+	case g.HoldShare > 0 && g.holdRandom.Float64() < g.HoldShare:
+		return g.drawReservation(operation)
 	case g.drawBool(g.SettlementShare):
 		operation.Kind, operation.Legs = KindSettlement, g.drawCycle()
 	default:
@@ -202,14 +223,12 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 func (g *generator) drawIdentity(operation *Operation) {
 	switch {
 	case g.PaymentIDShare > 0 && g.keyRandom.Float64() < g.PaymentIDShare:
-		// The seed keeps the IDs of a run with --continue apart from those of the earlier runs.
-		operation.PaymentID = "PAY-" + strconv.FormatUint(g.Seed, 36) + "-" + strconv.FormatUint(operation.Line, 10)
+		operation.PaymentID = g.formatID("PAY", operation.Line)
 		if operation.Kind == KindTransfer {
 			operation.Reference = "INV-" + strconv.FormatUint(operation.Line, 10)
+			g.drawReturns(*operation, operation.AtMs)
 		}
-		if g.DatedShare > 0 && g.keyRandom.Float64() < g.DatedShare {
-			operation.CreatedAtMs = new(operation.AtMs - g.CreationAge.Milliseconds())
-		}
+		g.drawCreationTime(operation)
 		if g.ConflictShare > 0 {
 			g.idPayments = append(g.idPayments, *operation)
 		}
@@ -219,6 +238,12 @@ func (g *generator) drawIdentity(operation *Operation) {
 		return
 	}
 	g.repeatableLines = append(g.repeatableLines, operation.Line)
+}
+
+func (g *generator) drawCreationTime(operation *Operation) {
+	if g.DatedShare > 0 && g.keyRandom.Float64() < g.DatedShare {
+		operation.CreatedAtMs = new(operation.AtMs - g.CreationAge.Milliseconds())
+	}
 }
 
 func (g *generator) drawNode() int {

@@ -41,6 +41,8 @@ type HistoryRecord struct {
 	ID   protocol.TransactionID `json:"id,omitzero"`
 	// Payment is set for a line with a payment ID. ID is then that of the receipt's transaction.
 	Payment *PaymentRecord `json:"payment,omitempty"`
+	// Hold is set instead for a line that reserves, settles or rejects.
+	Hold *HoldRecord `json:"hold,omitempty"`
 	// OriginalLine is the line that first sent the bytes of a resubmission.
 	OriginalLine uint64 `json:"original_line,omitempty"`
 	// PaymentLine is equal in all lines that send or cancel one keyed payment or payment ID, if
@@ -62,6 +64,9 @@ type HistoryRecord struct {
 func (r *HistoryRecord) HasReceipt() bool {
 	return r.Outcome == OutcomeSucceeded || r.Outcome == OutcomeFailed
 }
+
+// IsCall reports whether the SDK built the line's transactions.
+func (r *HistoryRecord) IsCall() bool { return r.Payment != nil || r.Hold != nil }
 
 // Nonce returns the transaction's nonce: the line that first sent it.
 func (r *HistoryRecord) Nonce() uint64 {

@@ -10,6 +10,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
 )
 
@@ -21,12 +22,19 @@ const maxConcurrentPayments = 250_000
 type Payer interface {
 	PayOnce(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error)
 	CancelPayment(ctx context.Context, payment client.Payment, signers ...protocol.Signer) (client.PaymentResult, error)
+	ReturnPayment(ctx context.Context, repayment client.Return, signers ...protocol.Signer) (client.PaymentResult, error)
+	Reserve(ctx context.Context, reservation client.Reservation, signers ...protocol.Signer) (client.HoldResult, error)
+	SettleHold(ctx context.Context, account protocol.Address, settle hold.Settle, signers ...protocol.Signer) (client.HoldResult, error)
+	RejectHold(ctx context.Context, account protocol.Address, reject hold.Reject, signers ...protocol.Signer) (client.HoldResult, error)
 }
 
-// paymentCall is one call of PayOnce or CancelPayment. The SDK builds the transactions
+type payFunc = func(Payer, context.Context, client.Payment, ...protocol.Signer) (client.PaymentResult, error)
+
+// paymentCall is one call of a Payer. The SDK builds the transactions
 // itself, so the call learns of them as an external signer would: from the digests.
 type paymentCall struct {
-	payer   Payer
+	// send makes the call, and completes its HistoryRecord.
+	send    func(context.Context)
 	payment client.Payment
 	signers []protocol.Signer
 
@@ -79,10 +87,10 @@ func (r *runner) openPayer(endpoint int) (payer Payer, err error) {
 
 // preparePayment does the work that can precede the line's send time.
 func (s *Signer) preparePayment(payer Payer, operation Operation, record *HistoryRecord) *paymentCall {
-	call := &paymentCall{payer: payer, payment: client.Payment{ID: operation.PaymentID, Reference: operation.Reference}}
-	if operation.CreatedAtMs != nil {
-		call.payment.CreatedAt = time.UnixMilli(s.startMs + *operation.CreatedAtMs)
+	if operation.Kind == KindReserve {
+		return s.prepareHold(payer, operation, record)
 	}
+	call := &paymentCall{payment: client.Payment{ID: operation.PaymentID, Reference: operation.Reference, CreatedAt: s.convertCreationTime(operation)}}
 	accounts := operation.listSigners()
 	if operation.cancelsID {
 		accounts = []uint64{operation.findIDOwner()}
@@ -101,7 +109,27 @@ func (s *Signer) preparePayment(payer Payer, operation Operation, record *Histor
 	}
 	operation.Reference = ""
 	call.payment.Operation = s.buildPayload(operation)
+	pay := Payer.PayOnce
+	if operation.cancelsID {
+		pay = Payer.CancelPayment
+	} else if operation.Kind == KindReturn {
+		record.Payment.Original = PaymentName{s.keys.getKey(operation.Legs[0].To).address, operation.OriginalID}
+		record.Version, pay = hold.Return{}.Format().Version, bindReturn(record.Payment.Original, operation.Legs[0].Amount)
+	}
+	call.send = func(ctx context.Context) {
+		result, err := pay(payer, ctx, call.payment, call.signers...)
+		record.Payment.Status, record.Payment.IsPaid, record.Payment.Signed = result.Status, result.IsPaid, call.closeSigners()
+		record.setCallAnswer(result.Receipt, err)
+	}
 	return call
+}
+
+// convertCreationTime returns the zero time for an undated operation.
+func (s *Signer) convertCreationTime(operation Operation) time.Time {
+	if operation.CreatedAtMs == nil {
+		return time.Time{}
+	}
+	return time.UnixMilli(s.startMs + *operation.CreatedAtMs)
 }
 
 func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *HistoryRecord, unanswered *sync.WaitGroup) {
@@ -115,26 +143,24 @@ func (r *runner) startPayment(ctx context.Context, call *paymentCall, record *Hi
 	r.paymentCount.Add(1)
 	unanswered.Go(func() {
 		defer r.paymentCount.Add(-1)
-		send := call.payer.PayOnce
-		if record.Payment.IsCancel {
-			send = call.payer.CancelPayment
-		}
-		result, err := send(ctx, call.payment, call.signers...)
+		call.send(ctx)
 		record.DoneMs = r.readClockMs()
-		record.setPaymentResult(result, err)
-		record.Payment.Signed = call.closeSigners()
 		r.Progress.addOutcome(record.Outcome)
 	})
 }
 
-func (r *HistoryRecord) setPaymentResult(result client.PaymentResult, err error) {
-	r.Payment.Status, r.Payment.IsPaid = result.Status, result.IsPaid
-	if result.Receipt == nil {
+func (r *HistoryRecord) setCallAnswer(receipt *protocol.Receipt, err error) {
+	if receipt == nil {
 		r.setAnswer(nil, cmp.Or(err, errors.New("the call has a status, but no transaction of its own")))
+		for sentinel, code := range codesByError {
+			if errors.Is(err, sentinel) {
+				r.refuseByState(code)
+			}
+		}
 		return
 	}
-	r.setAnswer(result.Receipt, nil)
-	if r.ID = result.Receipt.Result.ID; err != nil {
+	r.setAnswer(receipt, nil)
+	if r.ID = receipt.Result.ID; err != nil {
 		r.Error = err.Error()
 	}
 }

@@ -14,11 +14,14 @@ import (
 )
 
 // fakePayer signs two digests with every signer, and pays after a second. The first byte of a digest is the endpoint.
-type fakePayer byte
+type fakePayer struct {
+	Payer
+	endpoint byte
+}
 
 func (p fakePayer) PayOnce(_ context.Context, _ client.Payment, signers ...protocol.Signer) (client.PaymentResult, error) {
 	for index := range 2 * len(signers) {
-		if _, err := signers[index/2].SignDigest(protocol.Hash{byte(p), byte(index % 2)}); err != nil {
+		if _, err := signers[index/2].SignDigest(protocol.Hash{p.endpoint, byte(index % 2)}); err != nil {
 			return client.PaymentResult{}, err
 		}
 	}
@@ -45,7 +48,7 @@ func TestCallsWithOneIDRunConcurrentlyOnOneMachine(t *testing.T) {
 		formatPaymentLine(int(lowest), "INV-2"), formatPaymentLine(int(lowest), "INV-3"))
 	require.NoError(t, err)
 	_, history := runTrace(t, trace, &fakeClient{}, func(config *Config) {
-		config.OpenPayer = func(endpoint int) (Payer, error) { return fakePayer(endpoint), nil }
+		config.OpenPayer = func(endpoint int) (Payer, error) { return fakePayer{endpoint: byte(endpoint)}, nil }
 		config.IsSelected = func(line uint64, _ int) bool { return line%2 == 0 }
 	})
 	var actual []string
@@ -68,7 +71,7 @@ func TestOwnerCancelsTheIDOfASettlementWithItsCreationTime(t *testing.T) {
 		`{"at_ms": 9, "op": "cancel", "line": 2}`)
 	require.NoError(t, err)
 	_, history := runTrace(t, trace, &fakeClient{}, func(config *Config) {
-		config.OpenPayer = func(endpoint int) (Payer, error) { return fakePayer(endpoint), nil }
+		config.OpenPayer = func(endpoint int) (Payer, error) { return fakePayer{endpoint: byte(endpoint)}, nil }
 	})
 	require.Equal(t, []client.PaymentStatus{client.PaymentPaid, client.PaymentCanceled}, []client.PaymentStatus{history[0].Payment.Status, history[1].Payment.Status})
 	require.Equal(t, []uint64{2, 2}, []uint64{history[0].PaymentLine, history[1].PaymentLine})

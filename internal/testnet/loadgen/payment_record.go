@@ -18,6 +18,8 @@ type PaymentRecord struct {
 	// IsCancel marks a call of CancelPayment, and IsDated one with a creation time.
 	IsCancel bool `json:"is_cancel,omitempty"`
 	IsDated  bool `json:"is_dated,omitempty"`
+	// Original is set in a call of ReturnPayment.
+	Original PaymentName `json:"original,omitzero"`
 	// Status and IsPaid are those of the client.PaymentResult.
 	Status client.PaymentStatus `json:"status,omitempty"`
 	IsPaid bool                 `json:"is_paid,omitempty"`

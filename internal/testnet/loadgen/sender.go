@@ -203,7 +203,7 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 
 // isLightLine selects one line in 997, a prime, so that every client machine has some.
 func (r *runner) isLightLine(record *HistoryRecord) bool {
-	return r.LightClient != nil && record.Line%997 == 0 && record.Op != KindResubmit && record.Payment == nil
+	return r.LightClient != nil && record.Line%997 == 0 && record.Op != KindResubmit && !record.IsCall()
 }
 
 func (r *runner) selectClient(record *HistoryRecord) Client {

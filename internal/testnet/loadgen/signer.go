@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
@@ -55,6 +56,8 @@ func (s *Signer) buildPayload(operation Operation) protocol.Operation {
 			return record.Cancel{Details: record.Details{Key: s.buildIdempotencyKey(operation)}, Asset: operation.Legs[0].Asset}
 		}
 		return keyed.Cancel{Key: s.buildIdempotencyKey(operation), Asset: operation.Legs[0].Asset}
+	case KindFreeze, KindUnfreeze:
+		return account.Freeze{Holder: s.keys.getKey(operation.Legs[0].To).address, Asset: operation.Legs[0].Asset, IsFrozen: operation.Kind == KindFreeze}
 	default:
 		return s.buildTransfer(operation)
 	}

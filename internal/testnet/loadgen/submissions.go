@@ -24,6 +24,9 @@ func (t *Trace) resolveSubmissions(yield func(submission, error) bool) {
 	retained, keyCounts := map[uint64]submission{}, map[uint64]uint64{}
 	for operation, err := range t.operations {
 		entry := submission{scheduled: operation, original: operation}
+		if operation.Kind == KindReserve {
+			entry.original.holdCall, entry.original.deadlineMs = KindReserve, operation.AtMs+operation.DurationMs
+		}
 		if operation.IsKeyed {
 			account := operation.listSigners()[0]
 			entry.original.KeyIndex, entry.original.hasSettlementKey = keyCounts[account], operation.Kind == KindSettlement
@@ -61,9 +64,12 @@ func deriveOperation(scheduled, target Operation) Operation {
 	}
 	derived := target
 	derived.Line, derived.AtMs = scheduled.Line, scheduled.AtMs
-	if scheduled.Kind == KindCancel && target.PaymentID != "" {
+	switch {
+	case scheduled.Kind == KindSettle || scheduled.Kind == KindReject:
+		derived.holdCall, derived.SettledAmount = scheduled.Kind, scheduled.SettledAmount
+	case scheduled.Kind == KindCancel && target.PaymentID != "":
 		derived.cancelsID = true
-	} else if scheduled.Kind == KindCancel {
+	case scheduled.Kind == KindCancel:
 		// A cancel has no amount, so it is well-formed even if its payment is not.
 		leg := Leg{Amount: protocol.NewAmount(1)}
 		if len(target.Legs) > 0 {

@@ -23,6 +23,12 @@ const (
 	KindResubmit   OperationKind = "resubmit"
 	KindResign     OperationKind = "resign"
 	KindCancel     OperationKind = "cancel"
+	KindReserve    OperationKind = "reserve"
+	KindSettle     OperationKind = "settle"
+	KindReject     OperationKind = "reject"
+	KindReturn     OperationKind = "return"
+	KindFreeze     OperationKind = "freeze"
+	KindUnfreeze   OperationKind = "unfreeze"
 )
 
 const (
@@ -57,7 +63,7 @@ type Operation struct {
 	Kind OperationKind
 	// Node is the validator to try first, or AnyNode.
 	Node int
-	// Legs has exactly one element in a transfer.
+	// Legs has exactly one element in a transfer, a reservation, a return and a freeze.
 	Legs      []Leg
 	Reference string
 	// IsKeyed gives a payment an idempotency key.
@@ -71,10 +77,59 @@ type Operation struct {
 	KeyIndex uint64
 	// hasSettlementKey means that the key is that of a settlement, also in the line that cancels it.
 	hasSettlementKey bool
-	// TargetLine is the line that a resubmit, resign or cancel refers to.
+	// TargetLine is the line that a resubmit, resign, cancel, settle or reject refers to.
 	TargetLine uint64
 	// cancelsID makes the sender cancel PaymentID instead of paying it. The sender sets it, like KeyIndex.
 	cancelsID bool
+
+	// DurationMs and HasHashLock belong to a reservation. Its preimage is its PaymentID.
+	DurationMs  int64
+	HasHashLock bool
+	// SettledAmount is that of a settle, or zero for the whole hold.
+	SettledAmount protocol.Amount
+	// OriginalID names the payment that a return repays.
+	OriginalID string
+	// The sender sets these in a reservation: which call the line makes for it, and its deadline on the trace clock.
+	holdCall   OperationKind
+	deadlineMs int64
+}
+
+// issuerAccount issues the assets of a run.
+const issuerAccount = 0
+
+// newFreezeLegs returns the Legs of a freeze or an unfreeze.
+func newFreezeLegs(holder uint64, asset protocol.AssetID) []Leg {
+	return []Leg{{From: issuerAccount, To: holder, Asset: asset, Amount: protocol.NewAmount(1)}}
+}
+
+// lineClass is what later lines can do with a line.
+type lineClass uint8
+
+const (
+	classOther lineClass = iota
+	classKeyed
+	classHold
+	classReturn
+)
+
+// classifyLine takes the class of the operation's TargetLine, and checks that a line about a hold or a return fits it.
+func classifyLine(operation Operation, target lineClass) (lineClass, error) {
+	switch kind := operation.Kind; {
+	case (kind == KindSettle || kind == KindReject) && target != classHold:
+		return classOther, fmt.Errorf("trace line %d: %s names line %d, expected a reserve", operation.Line, kind, operation.TargetLine)
+	case kind == KindCancel && target >= classHold:
+		return classOther, fmt.Errorf("trace line %d: cancel names line %d, expected neither a hold nor a return", operation.Line, operation.TargetLine)
+	case kind == KindCancel:
+		return classOther, nil
+	case kind == KindReserve:
+		return classHold, nil
+	case kind == KindReturn:
+		return classReturn, nil
+	case operation.IsKeyed:
+		return classKeyed, nil
+	default:
+		return target, nil
+	}
 }
 
 // Phase is an interval with one mean arrival rate, in transactions per second.
@@ -112,7 +167,7 @@ type targetUsage struct {
 // newTrace makes one pass over operations to validate and index them.
 func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation, error]) (*Trace, error) {
 	trace := &Trace{Header: header, Phases: phases, operations: operations, targets: map[uint64]targetUsage{}}
-	isKeyedPayment := make([]bool, firstOperationLine)
+	classes := make([]lineClass, firstOperationLine)
 	paymentIDs := paymentIDIndex{seed: maphash.MakeSeed()}
 	for operation, err := range operations {
 		if err != nil {
@@ -122,7 +177,11 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 		trace.DurationMs = max(trace.DurationMs, operation.AtMs)
 		trace.NodeCount = max(trace.NodeCount, operation.Node+1)
 		kind, target := operation.Kind, operation.TargetLine
-		isKeyedPayment = append(isKeyedPayment, operation.IsKeyed || isKeyedPayment[target] && kind != KindCancel)
+		class, err := classifyLine(operation, classes[target])
+		if err != nil {
+			return nil, err
+		}
+		classes = append(classes, class)
 		if operation.PaymentID != "" {
 			paymentIDs.addPayment(operation)
 		}
@@ -130,7 +189,7 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 			continue
 		}
 		repeatsID := paymentIDs.addRepeat(operation)
-		if kind != KindResubmit && !isKeyedPayment[target] && !repeatsID {
+		if kind != KindResubmit && classes[target] != classKeyed && !repeatsID {
 			return nil, fmt.Errorf(`trace line %d: %s names line %d, expected a payment with "keyed": true or a payment_id`, operation.Line, kind, target)
 		}
 		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit && !repeatsID}

@@ -2,11 +2,13 @@ package loadgen
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/record"
 )
 
@@ -44,6 +46,9 @@ type jsonOperation struct {
 	IsKeyed     bool      `json:"keyed,omitempty"`
 	PaymentID   *string   `json:"payment_id,omitempty"`
 	CreatedAtMs *int64    `json:"created_at_ms,omitempty"`
+	DurationMs  int64     `json:"duration_ms,omitempty"`
+	HasHashLock bool      `json:"hash_lock,omitempty"`
+	OriginalID  string    `json:"original_id,omitempty"`
 	TargetLine  uint64    `json:"line,omitempty"`
 	Node        *uint16   `json:"node,omitempty"`
 }
@@ -108,13 +113,19 @@ func parseOperation(line uint64, text []byte) (Operation, error) {
 		if parsed.Legs == nil {
 			err = errors.New("legs is missing")
 		}
-	case KindResubmit, KindResign, KindCancel:
-		operation.TargetLine = parsed.TargetLine
-		if parsed.TargetLine < firstOperationLine || parsed.TargetLine >= line {
-			err = fmt.Errorf("%s names line %d, expected an earlier line after the header", parsed.Kind, parsed.TargetLine)
+	case KindReserve, KindReturn:
+		operation.Reference, operation.DurationMs, operation.HasHashLock, operation.OriginalID = parsed.Reference, parsed.DurationMs, parsed.HasHashLock, parsed.OriginalID
+		operation.Legs, err = convertLegs(parsed.jsonLeg)
+		err = cmp.Or(err, parsed.validateHoldOrReturn())
+	case KindFreeze, KindUnfreeze:
+		if parsed.To == nil || parsed.Asset == nil || parsed.PaymentID != nil {
+			return Operation{}, fmt.Errorf("%s needs to and asset, and has no payment_id", parsed.Kind)
 		}
+		operation.Legs = newFreezeLegs(*parsed.To, *parsed.Asset)
+	case KindResubmit, KindResign, KindCancel, KindSettle, KindReject:
+		err = parsed.readTarget(&operation)
 	default:
-		err = fmt.Errorf("op is %q, expected transfer, settlement, resubmit, resign or cancel", parsed.Kind)
+		err = fmt.Errorf("op is %q, expected transfer, settlement, resubmit, resign, cancel, reserve, settle, reject, return, freeze or unfreeze", parsed.Kind)
 	}
 	if err == nil && parsed.PaymentID != nil {
 		operation.PaymentID = *parsed.PaymentID
@@ -126,6 +137,32 @@ func parseOperation(line uint64, text []byte) (Operation, error) {
 		err = errors.New("created_at_ms needs a payment_id")
 	}
 	return operation, err
+}
+
+// readTarget completes an operation that refers to an earlier line.
+func (o jsonOperation) readTarget(operation *Operation) error {
+	if operation.TargetLine = o.TargetLine; o.TargetLine < firstOperationLine || o.TargetLine >= operation.Line {
+		return fmt.Errorf("%s names line %d, expected an earlier line after the header", o.Kind, o.TargetLine)
+	}
+	if o.Kind == KindSettle && o.Amount != nil {
+		if operation.SettledAmount = protocol.Amount(*o.Amount); operation.SettledAmount.IsZero() {
+			return errors.New("amount of the settle is 0, expected a positive one, or none for the whole hold")
+		}
+	}
+	return nil
+}
+
+func (o jsonOperation) validateHoldOrReturn() error {
+	switch {
+	case o.PaymentID == nil:
+		return fmt.Errorf("%s needs a payment_id", o.Kind)
+	case o.Kind == KindReturn && o.OriginalID == "":
+		return errors.New("original_id is missing")
+	case o.Kind == KindReserve && (o.DurationMs < hold.MinDurationMs || o.DurationMs > hold.MaxDurationMs):
+		return fmt.Errorf("duration_ms is %d, expected %d to %d", o.DurationMs, hold.MinDurationMs, hold.MaxDurationMs)
+	default:
+		return nil
+	}
 }
 
 func convertLegs(parsed ...jsonLeg) ([]Leg, error) {
@@ -169,6 +206,10 @@ func formatOperation(operation Operation) jsonOperation {
 	formatted := jsonOperation{
 		AtMs: new(float64(operation.AtMs)), Kind: operation.Kind,
 		Reference: operation.Reference, IsKeyed: operation.IsKeyed, TargetLine: operation.TargetLine, CreatedAtMs: operation.CreatedAtMs,
+		DurationMs: operation.DurationMs, HasHashLock: operation.HasHashLock, OriginalID: operation.OriginalID,
+	}
+	if !operation.SettledAmount.IsZero() {
+		formatted.Amount = new(jsonAmount(operation.SettledAmount))
 	}
 	if operation.PaymentID != "" {
 		formatted.PaymentID = &operation.PaymentID
@@ -182,8 +223,11 @@ func formatOperation(operation Operation) jsonOperation {
 	for _, leg := range operation.Legs {
 		formatted.Legs = append(formatted.Legs, jsonLeg{&leg.From, &leg.To, &leg.Asset, new(jsonAmount(leg.Amount))})
 	}
-	if operation.Kind == KindTransfer {
+	if operation.Kind != KindSettlement && len(operation.Legs) > 0 {
 		formatted.jsonLeg, formatted.Legs = formatted.Legs[0], nil
+	}
+	if operation.Kind == KindFreeze || operation.Kind == KindUnfreeze {
+		formatted.From, formatted.Amount = nil, nil
 	}
 	return formatted
 }
