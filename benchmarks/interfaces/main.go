@@ -21,14 +21,14 @@ type settings struct {
 
 var groups = map[string]func(*benchmark){
 	"features": (*benchmark).measureFeatures, "contention": (*benchmark).measureContention,
-	"clients": (*benchmark).measureConnectedClients, "file": (*benchmark).measurePaymentFile, "statements": (*benchmark).measureStatements,
+	"singles": (*benchmark).measureSingleRequests, "clients": (*benchmark).measureConnectedClients, "file": (*benchmark).measurePaymentFile, "statements": (*benchmark).measureStatements,
 }
 
 func main() {
 	var s settings
 	flag.StringVar(&s.binary, "binary", "bin/nerova", "nerova binary of the latest release")
 	flag.StringVar(&s.nodeCPUs, "node-cpus", "", "CPU list for taskset, such as 0,1, to which the measured node is limited")
-	flag.StringVar(&s.groups, "groups", "features,contention,clients,file,statements", "measurements to run")
+	flag.StringVar(&s.groups, "groups", "features,contention,singles,clients,file,statements", "measurements to run")
 	flag.IntVar(&s.clientCount, "clients", 10_000, "number of connected clients")
 	flag.IntVar(&s.rowCount, "rows", 100_000, "number of rows of the payment file")
 	flag.Parse()
@@ -44,7 +44,7 @@ func runGroups(s settings) error {
 	printHeader()
 	for name := range strings.SplitSeq(s.groups, ",") {
 		if groups[name] == nil {
-			return fmt.Errorf("-groups names %q, expected features, contention, clients, file or statements", name)
+			return fmt.Errorf("-groups names %q, expected features, contention, singles, clients, file or statements", name)
 		}
 		b := &benchmark{settings: s}
 		if name == "statements" {

@@ -22,8 +22,6 @@ type submission struct {
 	// transaction is nil for a watched ID.
 	transaction *protocol.Transaction
 	hints       sigverify.Hints
-	// wasPending means that the mempool held the transaction before its signatures were checked.
-	wasPending bool
 }
 
 func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal == nil }
@@ -36,7 +34,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 	head, view := n.chain.AcquireView()
 	defer view.Release()
 	submissions := n.decodeSubmissions(encoded, head, options)
-	n.checkSignatures(submissions)
+	n.checkSignatures(submissions, options.SharesSignatures)
 	if options.Sequencer != nil {
 		options.Sequencer.FinishVerification()
 	}

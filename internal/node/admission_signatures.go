@@ -2,6 +2,7 @@ package node
 
 import (
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 )
@@ -32,27 +33,39 @@ func (s signatureSlots) acquireSlot(signatureCount int) (release func()) {
 }
 
 // checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
-func (n *Node) checkSignatures(submissions []submission) {
+func (n *Node) checkSignatures(submissions []submission, isShared bool) {
+	entries, _ := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
 	startIndex, signatureCount := 0, 0
-	for index := range submissions {
-		if entry := &submissions[index]; entry.Refusal == nil {
-			entry.CheckedSignatureCount = entry.transaction.SignerCount()
-			signatureCount += entry.CheckedSignatureCount
+	for index, entry := range entries {
+		entry.CheckedSignatureCount = entry.transaction.SignerCount()
+		if signatureCount += entry.CheckedSignatureCount; signatureCount < maxSignaturesPerSlot && index < len(entries)-1 {
+			continue
 		}
-		if signatureCount >= maxSignaturesPerSlot || (signatureCount > 0 && index == len(submissions)-1) {
-			n.checkSignaturesInSlot(submissions[startIndex:index+1], signatureCount)
-			startIndex, signatureCount = index+1, 0
+		if part := entries[startIndex : index+1]; isShared && signatureCount <= nodeinfo.MaxSharedRequestSize {
+			n.signatures.checkEntries(part, signatureCount)
+		} else {
+			n.verifyInSlot(part, signatureCount)
 		}
+		startIndex, signatureCount = index+1, 0
 	}
 }
 
-func (n *Node) checkSignaturesInSlot(submissions []submission, signatureCount int) {
-	defer n.signatureSlots.acquireSlot(signatureCount)()
-	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
-	for position, isPending := range n.pool.ContainsEach(transactions) {
-		entries[position].wasPending = isPending
+func (n *Node) verifyInSlot(entries []*submission, signatureCount int) {
+	defer n.signatures.slots.acquireSlot(signatureCount)()
+	n.verifyEntries(entries)
+}
+
+func (n *Node) verifyEntries(entries []*submission) {
+	transactions := make(protocol.Transactions, len(entries))
+	for position, entry := range entries {
+		transactions[position] = entry.transaction
 	}
-	forwarded, forwardedTransactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.isUndecided() && !entry.wasPending })
+	forwarded, forwardedTransactions := make([]*submission, 0, len(entries)), make(protocol.Transactions, 0, len(entries))
+	for position, isPending := range n.pool.ContainsEach(transactions) {
+		if entry := entries[position]; entry.isUndecided() && !isPending {
+			forwarded, forwardedTransactions = append(forwarded, entry), append(forwardedTransactions, entry.transaction)
+		}
+	}
 	for position, hints := range sigverify.ComputeAllHints(forwardedTransactions) {
 		forwarded[position].hints = hints
 	}

@@ -325,7 +325,7 @@ func TestRefusalReportsTheSignaturesThatAdmissionChecked(t *testing.T) {
 	// The last entry is alone in the second part.
 	submissions := slices.Repeat([]submission{{transaction: transaction, id: transaction.ID()}}, maxSignaturesPerSlot/2+1)
 	submissions[0].transaction, submissions[len(submissions)-1].transaction = invalid, invalid
-	n.checkSignatures(submissions)
+	n.checkSignatures(submissions, true)
 	for index, entry := range submissions {
 		require.Equal(t, 2, entry.CheckedSignatureCount)
 		require.Equal(t, entry.transaction == invalid, entry.Refusal != nil, index)

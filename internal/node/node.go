@@ -50,8 +50,8 @@ type Node struct {
 	metrics  *metrics
 	timeline *timeline.Recorder
 	// deliveries carries outcomes from the event loop to the waiters.
-	deliveries     chan func()
-	signatureSlots signatureSlots
+	deliveries chan func()
+	signatures signatureSharer
 
 	snapshots   *snapshot.Server
 	maintenance maintenance
@@ -86,8 +86,9 @@ func Open(options Options) (*Node, error) {
 		logger: options.Logger, storage: storage, chain: storage.chain,
 		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
 		receipts: newReceiptReader(storage.chain.Log(), fork), fork: fork, metrics: newMetrics(), loop: newEventLoop(),
-		deliveries: make(chan func(), deliveryQueueLength), signatureSlots: newSignatureSlots(),
+		deliveries: make(chan func(), deliveryQueueLength),
 	}
+	n.signatures.slots, n.signatures.verify = newSignatureSlots(), n.verifyEntries
 	n.maintenance.options = options
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})
 	n.nextCommit.Store(new(make(chan struct{})))

@@ -7,12 +7,21 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+const (
+	// MaxSharedRequestSize is the number of signatures up to which a request joins a shared batch.
+	MaxSharedRequestSize = 16
+	// FullSharedBatchSize is the number of signatures at which a shared batch starts without delay.
+	FullSharedBatchSize = 48
+)
+
 // SubmitOptions modifies the admission of a batch.
 type SubmitOptions struct {
 	// HasPriority is described at mempool.Pool.AddWithPriority.
 	HasPriority bool
 	// IsOwn means that the node itself has built the batch, which may then have expiries of holds.
 	IsOwn bool
+	// SharesSignatures lets the node verify a small batch together with those of other callers.
+	SharesSignatures bool
 	// MaxBlockTimeMs, unless 0, is the time of the last block whose state may admit the batch.
 	MaxBlockTimeMs uint64
 	// ChargeUsage, unless nil, may refuse the entry at index before ChargeGrowth. It is not called for a copy of a pending transaction.

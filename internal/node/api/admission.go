@@ -98,7 +98,7 @@ func estimateTransactionSize(transactions [][]byte) int {
 func (t *tracker) admitTransactions(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
 	endReservation := sync.OnceFunc(func() { t.quota.reservedCount.Add(-int64(len(reserved.transactions))) })
 	defer endReservation()
-	return admitBatch(ctx, t.quota.submissions.selectLane(len(reserved.transactions)), ticket, func() time.Duration {
+	return admitBatch(ctx, t.quota.submissions.selectLane(len(reserved.transactions)), t.computeWeight(reserved), ticket, func() time.Duration {
 		defer endReservation()
 		entryUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
 		var copyCost time.Duration
@@ -111,18 +111,26 @@ func (t *tracker) admitTransactions(ctx context.Context, reserved reservation, t
 	})
 }
 
+// computeWeight returns the part of an admissionLane that the transactions of reserved take.
+func (t *tracker) computeWeight(reserved reservation) int {
+	if count := len(reserved.transactions); t.quota.signatures.permitsSharing(count) {
+		return count
+	}
+	return slotWeight
+}
+
 // admitIDs is admitTransactions for the IDs of reserved. Each is charged, also if it gets no answer.
 func (t *tracker) admitIDs(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
-	return admitBatch(ctx, t.quota.lookups.selectLane(len(reserved.ids)), ticket, func() time.Duration {
+	return admitBatch(ctx, t.quota.lookups.selectLane(len(reserved.ids)), slotWeight, ticket, func() time.Duration {
 		return time.Duration(len(reserved.ids))*watchedIDCost +
 			subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, excludeRefused(reserved.idRefusals, t.watchTransactions))
 	})
 }
 
 // admitBatch runs subscribe in lane, and waits for the debt of the cost that it returns.
-func admitBatch(ctx context.Context, lane admissionLane, ticket *admissionTicket, subscribe func() time.Duration) error {
+func admitBatch(ctx context.Context, lane admissionLane, weight int, ticket *admissionTicket, subscribe func() time.Duration) error {
 	defer ticket.FinishVerification()
-	if err := lane.enterLane(ctx, ticket); err != nil {
+	if err := lane.enterLane(ctx, weight, ticket); err != nil {
 		return err
 	}
 	if cost := subscribe(); cost > 0 {

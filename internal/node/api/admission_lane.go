@@ -4,7 +4,13 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
+
+	"nerova.example/ledger/internal/nodeinfo"
 )
+
+// slotWeight is the weight of a batch that is verified alone. Shared requests weigh their entries, so a slot admits no more
+// signatures than one small batch has. They always fill a shared batch, and so never wait for its timer at a full lane.
+const slotWeight = nodeinfo.FullSharedBatchSize + nodeinfo.MaxSharedRequestSize
 
 // admissionLane bounds the concurrency and the CPU time of one kind of a client's batches.
 // A batch takes a slot before it waits for the debt, so only that many can start uncharged,
@@ -14,12 +20,12 @@ type admissionLane struct {
 	debt  *cpuDebt
 }
 
-// enterLane holds a slot until ticket.FinishVerification.
-func (l admissionLane) enterLane(ctx context.Context, ticket *admissionTicket) error {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
+// enterLane holds weight until ticket.FinishVerification.
+func (l admissionLane) enterLane(ctx context.Context, weight int, ticket *admissionTicket) error {
+	if err := l.slots.Acquire(ctx, int64(weight)); err != nil {
 		return err
 	}
-	ticket.releases = append(ticket.releases, func() { l.slots.Release(1) })
+	ticket.releases = append(ticket.releases, func() { l.slots.Release(int64(weight)) })
 	return waitForDelay(ctx, l.debt.getDelay())
 }
 
@@ -29,7 +35,7 @@ type admissionLanes struct{ small, bulk admissionLane }
 
 func newAdmissionLanes(slotCount int, cpu *cpuAccount) admissionLanes {
 	newLane := func() admissionLane {
-		return admissionLane{slots: semaphore.NewWeighted(int64(slotCount)), debt: &cpuDebt{account: cpu}}
+		return admissionLane{slots: semaphore.NewWeighted(int64(slotCount * slotWeight)), debt: &cpuDebt{account: cpu}}
 	}
 	return admissionLanes{small: newLane(), bulk: newLane()}
 }

@@ -49,6 +49,46 @@ func TestSmallBatchesOfAClientAreVerifiedWithinItsParallelism(t *testing.T) {
 	require.EqualValues(t, limits.MaxParallelism, node.blockedCount.Load())
 }
 
+// sharingNode reports the option SharesSignatures of each batch, and refuses a batch of two for its signatures.
+type sharingNode struct {
+	*apitest.Node
+	isShared chan<- bool
+}
+
+func (n sharingNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	if n.isShared <- options.SharesSignatures; len(encoded) != 2 {
+		return n.Node.Submit(encoded, deliver, options)
+	}
+	refusal := &protocol.Refusal{Code: protocol.RefusalInvalidSignature}
+	deliver([]nodeinfo.Outcome{{Refusal: refusal}, {Index: 1, Refusal: refusal}})
+	return func() {}
+}
+
+func TestOnlyClientsWithValidSignaturesShareBatches(t *testing.T) {
+	t.Parallel()
+	f, isShared := newFixture(t, nil), make(chan bool, 1)
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, sharingNode{f.node, isShared}, config.API{TokensFile: createCredentials(t).TokensFile}, api.NewDefaultLimits()).Address
+	submit := func(clientName string, count int) bool {
+		done := make(chan error, 1)
+		go func() {
+			_, err := f.newService(clientName).SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: f.encodeTransfers(count)})
+			done <- err
+		}()
+		apitest.WaitUntil(t, func() bool {
+			f.CommitBlock(apitest.BlockOptions{})
+			return len(done) > 0
+		})
+		require.NoError(t, <-done)
+		return <-isShared
+	}
+	require.False(t, submit("first", 1))
+	require.False(t, submit("second", 1))
+	require.False(t, submit("first", nodeinfo.MaxSharedRequestSize+1))
+	require.True(t, submit("first", 2))
+	require.False(t, submit("first", 1))
+	require.True(t, submit("second", 1))
+}
+
 // refusingNode refuses the first entry of each batch after it has checked signatureCount signatures.
 type refusingNode struct {
 	*apitest.Node

@@ -43,35 +43,44 @@ func (t *admissionTicket) WaitForEarlierBatches() {
 type admissionQueue struct {
 	service *service
 	// admit is tracker.admitTransactions or tracker.admitIDs.
-	admit func(context.Context, reservation, *admissionTicket) error
-	// maxVerifyingCount is at most the slots of an admissionLane, in which further requests would delay the client's other streams.
-	maxVerifyingCount int
-	workers           sync.WaitGroup
+	admit         func(context.Context, reservation, *admissionTicket) error
+	computeWeight func(reservation) int
+	workers       sync.WaitGroup
 
-	mutex          sync.Mutex
-	requests       []reservation
-	verifyingCount int
-	workerCount    int
-	lastDone       <-chan struct{}
+	mutex    sync.Mutex
+	requests []reservation
+	// freeWeight starts at no more than that of an admissionLane, in which further requests would delay the client's other streams.
+	freeWeight  int
+	workerCount int
+	lastDone    <-chan struct{}
 }
 
 func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
 	q.updateAndStartNext(ctx, func() { q.requests = append(q.requests, reserved) })
 }
 
-// updateAndStartNext runs update under the mutex, and then starts the next request if it may begin.
+// updateAndStartNext runs update under the mutex, and then starts the requests that may begin.
 func (q *admissionQueue) updateAndStartNext(ctx context.Context, update func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if update(); len(q.requests) == 0 || q.verifyingCount == q.maxVerifyingCount || q.workerCount == maxConcurrentAdmissions {
-		return
+	update()
+	for len(q.requests) > 0 && q.workerCount < maxConcurrentAdmissions {
+		weight := q.computeWeight(q.requests[0])
+		if weight > q.freeWeight {
+			return
+		}
+		q.startNext(ctx, weight)
 	}
+}
+
+// startNext requires the mutex.
+func (q *admissionQueue) startNext(ctx context.Context, weight int) {
 	request := q.requests[0]
 	q.requests[0] = reservation{}
-	endVerification := func() { q.updateAndStartNext(ctx, func() { q.verifyingCount-- }) }
+	endVerification := func() { q.updateAndStartNext(ctx, func() { q.freeWeight += weight }) }
 	ticket := &admissionTicket{previousDone: q.lastDone, done: make(chan struct{}), releases: []func(){endVerification}}
 	q.requests, q.lastDone = q.requests[1:], ticket.done
-	q.verifyingCount++
+	q.freeWeight -= weight
 	q.workerCount++
 	q.workers.Go(func() {
 		q.admitRequest(ctx, request, ticket)

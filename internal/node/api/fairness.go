@@ -35,11 +35,13 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	charges := t.quota.usage.beginBatch(len(encoded))
 	chargeAndDeliver := func(outcomes []nodeinfo.Outcome) {
 		charges.chargeOutcomes(outcomes)
+		t.quota.signatures.recordOutcomes(outcomes)
 		deliver(outcomes)
 	}
 	return t.backend.Submit(encoded, chargeAndDeliver, nodeinfo.SubmitOptions{
 		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.submissions.bulk.debt.allowBlockLoad, Sequencer: ticket,
 		ChargeUsage: charges.chargeAdmission, ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(), ChargeCopy: chargeCopy,
+		SharesSignatures: t.quota.signatures.permitsSharing(len(encoded)),
 	})
 }
 

@@ -23,6 +23,7 @@ type quota struct {
 	// submissions admit transactions, and lookups admit IDs.
 	submissions, lookups admissionLanes
 	heartbeatDebt        *cpuDebt
+	signatures           signatureTrust
 	usage                usageMeter
 	// reservedCount is the number of transactions that are in flight but not admitted yet.
 	reservedCount atomic.Int64

@@ -75,8 +75,10 @@ func (s *service) Settle(ctx context.Context, call *settleCall) (err error) {
 // receiveRequests returns once every received request is admitted or abandoned.
 func (s *settleStream) receiveRequests(ctx context.Context) error {
 	// IDs have their own queue, so that no transaction waits for the debt of lookups.
-	transactionQueue := &admissionQueue{service: s.service, admit: s.entries.admitTransactions, maxVerifyingCount: s.service.limits.MaxParallelism}
-	idQueue := &admissionQueue{service: s.service, admit: s.entries.admitIDs, maxVerifyingCount: 1}
+	transactionQueue := &admissionQueue{
+		service: s.service, admit: s.entries.admitTransactions, computeWeight: s.entries.computeWeight, freeWeight: s.service.limits.MaxParallelism * slotWeight,
+	}
+	idQueue := &admissionQueue{service: s.service, admit: s.entries.admitIDs, computeWeight: func(reservation) int { return 1 }, freeWeight: 1}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer transactionQueue.workers.Wait()
