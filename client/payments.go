@@ -178,16 +178,14 @@ func (c *Client) cancelKey(ctx context.Context, account protocol.Address, cancel
 	if err == nil && committed.Receipt.Result.Code == protocol.ResultMigrated {
 		committed, err = c.signAndSubmit(ctx, account, recorded, signers)
 	}
-	switch receipt := committed.Receipt; {
-	case err != nil:
+	if err != nil {
 		return keyed.StatusOpen, err
-	case receipt.Result.Code == protocol.ResultSucceeded:
-		return keyed.StatusCanceled, nil
-	case receipt.Result.Code == protocol.ResultKeyConsumed:
-		return keyed.StatusConsumed, nil
-	default:
-		return keyed.StatusOpen, fmt.Errorf("cancel of idempotency key %s failed: %s", cancel.Key, receipt.Result.Code)
 	}
+	code := committed.Receipt.Result.Code
+	if status := keyed.FindStatusAfterCancel(code); status != keyed.StatusOpen {
+		return status, nil
+	}
+	return keyed.StatusOpen, fmt.Errorf("cancel of idempotency key %s failed: %s", cancel.Key, code)
 }
 
 // AttachKey returns the operation that carries a transfer, mint, burn or settlement with a numbered key, in the format that

@@ -250,14 +250,13 @@ func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel off
 }
 
 func submitKeyCancel(ctx context.Context, ledger *client.Client, transaction *protocol.Transaction) (keyed.Status, error) {
-	switch receipt, err := ledger.Submit(ctx, transaction); {
-	case err != nil:
+	receipt, err := ledger.Submit(ctx, transaction)
+	if err != nil {
 		return keyed.StatusOpen, err
-	case receipt.Result.Code == protocol.ResultSucceeded:
-		return keyed.StatusCanceled, nil
-	case receipt.Result.Code == protocol.ResultKeyConsumed:
-		return keyed.StatusConsumed, nil
-	default:
-		return keyed.StatusOpen, fmt.Errorf("transaction %s failed: %s", transaction.ID(), receipt.Result.Code)
 	}
+	status := keyed.FindStatusAfterCancel(receipt.Result.Code)
+	if status == keyed.StatusOpen {
+		err = fmt.Errorf("transaction %s failed: %s", transaction.ID(), receipt.Result.Code)
+	}
+	return status, err
 }

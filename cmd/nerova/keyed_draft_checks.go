@@ -156,11 +156,7 @@ var errOnlyRelease4KeyCanceled = errors.New("the canceled file can no longer pay
 // cancelDraft cancels the key of --transaction, and then release 4's key of its payment ID.
 // It fails for a file of release 4, whose key is not that of its payment ID.
 func cancelDraft(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
-	sender, signers, err := loadSender(command, ledger, keyFiles)
-	if err != nil {
-		return err
-	}
-	operation, err := build(command, ledger, sender)
+	sender, signers, operation, err := loadOperation(command, ledger, keyFiles, build)
 	if err != nil {
 		return err
 	}

@@ -21,11 +21,7 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 	if !command.Flags().Changed(paymentIDFlag) {
 		return signAndSubmit(command, ledger, keyFiles, build)
 	}
-	sender, signers, err := loadSender(command, ledger, keyFiles)
-	if err != nil {
-		return err
-	}
-	operation, err := build(command, ledger, sender)
+	sender, signers, operation, err := loadOperation(command, ledger, keyFiles, build)
 	if err != nil {
 		return err
 	}

@@ -17,12 +17,18 @@ import (
 // buildOperationFunc returns the operation that a command's flags describe.
 type buildOperationFunc func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error)
 
-func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
-	sender, signers, err := loadSender(command, ledger, keyFiles)
-	if err != nil {
-		return err
+// loadOperation returns the operation of build, with the account and the signers that the flags name.
+func loadOperation(
+	command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc,
+) (sender protocol.Address, signers []protocol.Signer, operation protocol.Operation, err error) {
+	if sender, signers, err = loadSender(command, ledger, keyFiles); err == nil {
+		operation, err = build(command, ledger, sender)
 	}
-	operation, err := build(command, ledger, sender)
+	return sender, signers, operation, err
+}
+
+func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
+	sender, signers, operation, err := loadOperation(command, ledger, keyFiles, build)
 	if err != nil {
 		return err
 	}

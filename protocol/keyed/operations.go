@@ -188,3 +188,15 @@ func (c Cancel) EncodeTo(w *codec.Writer) {
 func ReadCancel(r *codec.Reader) Cancel {
 	return Cancel{Key: protocol.ReadIdempotencyKey(r), Asset: protocol.AssetID(r.Uint32())}
 }
+
+// FindStatusAfterCancel returns the status of the key that the result of its cancel proves, or StatusOpen if the cancel has failed.
+func FindStatusAfterCancel(code protocol.ResultCode) Status {
+	switch code {
+	case protocol.ResultSucceeded:
+		return StatusCanceled
+	case protocol.ResultKeyConsumed:
+		return StatusConsumed
+	default:
+		return StatusOpen
+	}
+}
