@@ -18,13 +18,16 @@ func (b *benchmark) measureSingleRequests() {
 	for range gRPCConnectionCount {
 		drivers["JSON"], drivers["gRPC"] = append(drivers["JSON"], b.newJSONDriver(measuredClient)), append(drivers["gRPC"], b.newGRPCDriver(measuredClient))
 	}
-	measure := func(feature, via string) {
+	measure := func(feature, via string, plan schedule) {
 		transfers := b.signTransfers(plan.callCount)
 		b.measureCalls(feature, via, plan, func(index int) error { return drivers[via][index%gRPCConnectionCount].submitOne(transfers[index]) })
 	}
 	for _, via := range []string{"JSON", "gRPC"} {
-		measure("warm-up", via)
-		measure("single transfer", via)
+		// A node closes connections if thousands are in their TLS handshakes at once.
+		for step := 1; step <= 4; step++ {
+			measure("warm-up", via, schedule{callCount: step * singleRequestRate / 4, duration: time.Second})
+		}
+		measure("single transfer", via, plan)
 	}
 	batches := slices.Collect(slices.Chunk(b.signTransfers(plan.callCount), requestSize))
 	b.measureCalls("100 transfers", "gRPC", schedule{len(batches), duration}, func(index int) error { return drivers["gRPC"][index].submitMany(batches[index]) })
@@ -32,7 +35,7 @@ func (b *benchmark) measureSingleRequests() {
 	done := make(chan struct{})
 	defer close(done)
 	go b.sendInvalidSignatures(done)
-	measure("single beside bad signatures", "gRPC")
+	measure("single beside bad signatures", "gRPC", plan)
 }
 
 // sendInvalidSignatures alternates them with copies of a committed transfer, which let a client share batches.
