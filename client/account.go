@@ -36,8 +36,6 @@ func (c *Client) signUntilCanceled(ctx context.Context, account protocol.Address
 	if !slices.ContainsFunc(signers, isExternalSigner) {
 		return c.SignFor(account, operation, signers...)
 	}
-	boundContext, cancel := c.bindContext(ctx)
-	defer cancel()
 	var transaction *protocol.Transaction
 	result := make(chan error, 1)
 	go func() {
@@ -48,9 +46,10 @@ func (c *Client) signUntilCanceled(ctx context.Context, account protocol.Address
 	select {
 	case err := <-result:
 		return transaction, err
-	case <-boundContext.Done():
-		return nil, fmt.Errorf("%w: wait for the signers: %w", ErrOutcomeUnknown, c.checkContext(ctx))
+	case <-ctx.Done():
+	case <-c.ctx.Done():
 	}
+	return nil, fmt.Errorf("%w: wait for the signers: %w", ErrOutcomeUnknown, c.checkContext(ctx))
 }
 
 func isExternalSigner(signer protocol.Signer) bool {

@@ -99,8 +99,18 @@ type Body struct {
 func NewBody(genesis Hash, expiryMs, nonce uint64, operation Operation, signers ...PublicKey) Body {
 	return Body{
 		Format: operation.Format(), Genesis: genesis, ExpiryMs: expiryMs, Nonce: nonce,
-		Signers: signers, Payload: codec.Encode(operation),
+		Signers: signers, Payload: EncodeOperation(operation),
 	}
+}
+
+// EncodeOperation returns the payload of operation.
+func EncodeOperation(operation Operation) []byte {
+	const typicalSize = 128 // A transfer with a payment ID and a reference.
+	return codec.EncodeSized(operation, typicalSize)
+}
+
+func (b Body) computeSize() int {
+	return signersOffset + len(b.Signers)*signerSize + 4 + len(b.Payload)
 }
 
 // EncodeTo implements codec.Encoder.
@@ -155,7 +165,7 @@ func readSigner(r *codec.Reader) PublicKey {
 
 // ComputeID returns the ID of every transaction with this body.
 func (b Body) ComputeID() (id TransactionID) {
-	digest := ComputeHash(DomainTransaction, codec.Encode(b))
+	digest := ComputeHash(DomainTransaction, codec.EncodeSized(b, b.computeSize()))
 	binary.BigEndian.PutUint64(id[:], b.ExpiryMs)
 	copy(id[8:], digest[:])
 	return id
@@ -171,7 +181,7 @@ func (b Body) AttachSignatures(signatures ...Signature) (*Transaction, error) {
 		return nil, fmt.Errorf("transaction has %d signers and %d signatures, expected equal counts of at most %d",
 			len(b.Signers), len(signatures), MaxSigners)
 	}
-	w := make(codec.Writer, 0, signersOffset+4+len(b.Payload)+len(signatures)*(signerSize+SignatureSize))
+	w := make(codec.Writer, 0, b.computeSize()+len(signatures)*SignatureSize)
 	b.EncodeTo(&w)
 	for _, signature := range signatures {
 		w.Fixed(signature[:])

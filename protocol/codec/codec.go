@@ -196,6 +196,13 @@ func Encode(value Encoder) []byte {
 	return w
 }
 
+// EncodeSized is Encode, and allocates only once if the result has at most capacity bytes.
+func EncodeSized[T Encoder](value T, capacity int) []byte {
+	w := make(Writer, 0, capacity)
+	value.EncodeTo(&w)
+	return w
+}
+
 // WriteList appends a 32-bit count, then each element.
 func WriteList[T Encoder](w *Writer, elements []T) {
 	w.Uint32(uint32(len(elements)))

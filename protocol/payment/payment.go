@@ -116,7 +116,7 @@ func Decode(body protocol.Body) (Payment, error) {
 // DecodeOperation is Decode for an operation of sender that is not signed yet.
 // A settlement ignores sender.
 func DecodeOperation(operation protocol.Operation, sender protocol.Address) (Payment, error) {
-	return new(Decoder).DecodePayload(operation.Format(), codec.Encode(operation), ListAuthorizingAccounts(operation, sender)[0])
+	return new(Decoder).DecodePayload(operation.Format(), protocol.EncodeOperation(operation), ListAuthorizingAccounts(operation, sender)[0])
 }
 
 // DecodePayload is Decode for a transaction whose first signer has the address signer.
