@@ -31,15 +31,33 @@ var monthNames = func() map[string]bool {
 	return names
 }()
 
-// mayBeConverted spares most IDs the patterns: a value that starts with a letter is converted only if it starts with a month.
+func isLetter(character rune) bool { return 'a' <= character && character <= 'z' }
+
+// findFirstWord returns the first run of letters, which may be empty.
+func findFirstWord(lowerCase string) string {
+	lowerCase = strings.TrimLeftFunc(lowerCase, func(character rune) bool { return !isLetter(character) })
+	return strings.TrimSuffix(lowerCase, strings.TrimLeftFunc(lowerCase, isLetter))
+}
+
+// isMonth also accepts the "t" that joins a time to the month.
+func isMonth(word string) bool { return monthNames[word] || monthNames[strings.TrimSuffix(word, "t")] }
+
+// mayBeConverted spares most IDs the patterns, which take up to 10 µs. The first word of a converted value
+// is a month, an exponent's "e" or part of a time, and a value without a word is converted unless it is a plain integer.
 func mayBeConverted(lowerCase string) bool {
-	firstWord := strings.TrimSuffix(lowerCase, strings.TrimLeft(lowerCase, "abcdefghijklmnopqrstuvwxyz"))
-	return firstWord == "" || monthNames[firstWord]
+	switch word := findFirstWord(lowerCase); word {
+	case "":
+		return !integerSyntax.MatchString(lowerCase)
+	case "e", "t", "z", "am", "pm":
+		return true
+	default:
+		return isMonth(word)
+	}
 }
 
 // ParseFileID is ParseID for a file that a spreadsheet in any language may have saved.
 func ParseFileID(text string) (ID, error) {
-	if lowerCase := strings.ToLower(text); mayBeConverted(lowerCase) && localDateSyntax.MatchString(lowerCase) {
+	if lowerCase := strings.ToLower(text); isMonth(findFirstWord(lowerCase)) && localDateSyntax.MatchString(lowerCase) {
 		return ID{}, fmt.Errorf("payment ID %q reads as a date in some languages, so a spreadsheet would respell it: "+
 			"if it was never paid, add a prefix such as \"inv-\"; otherwise restore the spelling with which it was paid", text)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/protocol/record"
 )
 
 func TestFileIDWithALocalMonthIsRefused(t *testing.T) {
@@ -17,4 +19,22 @@ func TestFileIDWithALocalMonthIsRefused(t *testing.T) {
 	}
 	_, err := ParseID("set-1")
 	require.NoError(t, err)
+}
+
+func TestShortcutsAgreeWithThePatterns(t *testing.T) {
+	fragments := []string{"", "0", "7", "12", "2026", "1234567890123456", "-", ".", ",", " ", "%", "e", "t", "z", "pm", "f", "may", "okt", "sept", "10:30"}
+	var check func(text string, remainingCount int)
+	check = func(text string, remainingCount int) {
+		if remainingCount > 0 {
+			for _, fragment := range fragments {
+				check(text+fragment, remainingCount-1)
+			}
+			return
+		}
+		isConverted := dateSyntax.MatchString(text) || numberSyntax.MatchString(text) && !integerSyntax.MatchString(text) || localDateSyntax.MatchString(text)
+		if _, err := ParseFileID(text); record.ValidateID(text) == nil && isConverted != (err != nil) {
+			t.Fatalf("ParseFileID(%q) returns %v, but the patterns say that it is converted: %t", text, err, isConverted)
+		}
+	}
+	check("", 4)
 }

@@ -54,7 +54,7 @@ func ParseID(text string) (ID, error) {
 	case !mayBeConverted(lowerCase):
 	case dateSyntax.MatchString(lowerCase):
 		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, %s", text, prefixAdvice)
-	case numberSyntax.MatchString(lowerCase) && !integerSyntax.MatchString(lowerCase):
+	case numberSyntax.MatchString(lowerCase):
 		return ID{}, fmt.Errorf("payment ID %q is a number with leading zeros, a separator, an exponent or over 15 digits, %s", text, prefixAdvice)
 	}
 	return ID{lowerCase}, nil

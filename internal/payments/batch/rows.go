@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/csvfile"
@@ -69,7 +70,9 @@ func (r *Row) isClosed() bool { return r.closedKey != nil }
 func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) ([]Row, error) {
 	format.IDColumn = cmp.Or(format.IDColumn, idColumnName)
 	assignKey := newIDParser()
-	var rows []Row
+	// One growing slice would copy each row five times.
+	var parts [][]Row
+	rowCount := 0
 	var invalid errorList
 	for parsed, err := range readAhead(csvfile.ReadPayments(input, format)) {
 		row := Row{paymentName: paymentName{parsed.ID, parsed.CreatedMs}, line: parsed.Line, instruction: instruction{
@@ -83,19 +86,25 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 		if err != nil {
 			invalid.addError(err)
 		} else {
-			rows = append(rows, row)
+			if rowCount%rowPartSize == 0 {
+				parts = append(parts, make([]Row, 0, rowPartSize))
+			}
+			parts[len(parts)-1], rowCount = append(parts[len(parts)-1], row), rowCount+1
 		}
-		if len(rows)+invalid.count > MaxRowCount {
+		if rowCount+invalid.count > MaxRowCount {
 			return nil, fmt.Errorf("file has more than %d rows: split it", MaxRowCount)
 		}
 	}
 	if invalid.count > 0 {
 		return nil, invalid.joinErrors()
-	} else if len(rows) == 0 {
+	} else if rowCount == 0 {
 		return nil, errors.New("file has no row below its header")
 	}
-	return rows, nil
+	return slices.Concat(parts...), nil
 }
+
+// rowPartSize is the number of rows that are passed on or allocated together.
+const rowPartSize = 1024
 
 // readAhead parses rows on another goroutine, which has ended when the iteration returns.
 func readAhead(rows iter.Seq2[csvfile.Row, error]) iter.Seq2[csvfile.Row, error] {
@@ -104,7 +113,6 @@ func readAhead(rows iter.Seq2[csvfile.Row, error]) iter.Seq2[csvfile.Row, error]
 		err error
 	}
 	return func(yield func(csvfile.Row, error) bool) {
-		const partSize = 1024
 		parts := make(chan []parsedRow, 4)
 		var isStopped atomic.Bool
 		go func() {
@@ -113,9 +121,9 @@ func readAhead(rows iter.Seq2[csvfile.Row, error]) iter.Seq2[csvfile.Row, error]
 			for row, err := range rows {
 				if part = append(part, parsedRow{row, err}); isStopped.Load() {
 					return
-				} else if len(part) == partSize {
+				} else if len(part) == rowPartSize {
 					parts <- part
-					part = make([]parsedRow, 0, partSize)
+					part = make([]parsedRow, 0, rowPartSize)
 				}
 			}
 			parts <- part
