@@ -31,6 +31,7 @@ type ledger struct {
 	// keyedPayments holds the payment that each signed copy or cancel belongs to.
 	keyedPayments map[protocol.TransactionID]*keyedPayment
 	control       accountControl
+	openHolds     []*openHold
 }
 
 func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.MemoryState) ledger {
@@ -41,7 +42,7 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
 		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{},
-		control: newAccountControl(system),
+		control: newAccountControl(system), balanceKeys: listHoldBalanceKeys(),
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))
@@ -137,6 +138,7 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	l.commitTimes, l.transactionCounts = append(l.commitTimes, s.now), append(l.transactionCounts, len(transactions))
 	l.hashes, l.validators = append(l.hashes, head.Hash), append(l.validators, l.system.NextValidators)
 	s.checkConservation()
+	s.checkHolds(&header, transactions, execution.Results)
 	if s.observeBlock != nil {
 		s.observeBlock(head.Certificate.Round)
 	}

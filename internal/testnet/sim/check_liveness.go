@@ -31,7 +31,7 @@ const (
 )
 
 // livenessProperties bound a delay. Every other property is one of safety.
-var livenessProperties = []string{"block_gap", "settlement", "catch_up", "recovery"}
+var livenessProperties = []string{"block_gap", "settlement", "release", "catch_up", "recovery"}
 
 func (s *simulation) checkLiveness() {
 	s.updateConnectedHosts()
@@ -76,6 +76,7 @@ func (s *simulation) canObtainLastBlock() bool {
 }
 
 func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
+	s.checkReleases(quorumSince, maxDelay)
 	for _, pending := range s.workload.pending {
 		holder := pending.holder
 		if holder == nil || holder.host.onlineSince == 0 || pending.isDisputed || pending.transaction.ID().ExpiryMs() < s.getTrueTimeMs() {
@@ -193,6 +194,8 @@ func (s *simulation) findUnmetGoal() string {
 		return fmt.Sprintf("the height is only %d", height)
 	case int(system.Version) != s.plan.targetVersion:
 		return fmt.Sprintf("version %d is active, expected %d", system.Version, s.plan.targetVersion)
+	case len(s.ledger.openHolds) > 0:
+		return fmt.Sprintf("hold %q is not released", s.ledger.openHolds[0].ID)
 	case len(s.workload.pending) > 0:
 		return fmt.Sprintf("transaction %s is not settled", s.workload.pending[0].transaction.ID())
 	}

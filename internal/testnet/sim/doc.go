@@ -23,6 +23,8 @@
 //     cancel; each other copy gets the right failure.
 //   - account_control: the results of an account whose signers, restrictions and issuer change
 //     equal those of the checker's model.
+//   - hold_outcome: a hold ends once, on the right side of its deadline, and the held amount is the
+//     sum of the open holds.
 //   - block_time: block time is at most 10 s ahead of a correct clock.
 //   - fresh_reads: a node that answers reads lacks at most one block older than the block interval
 //     plus 4 s.
@@ -39,6 +41,7 @@
 //     validators act, or a path has more than two relays.
 //   - settlement, catch_up: an admitted transaction commits, and a connected node catches up,
 //     within 20 s. A transaction has 30 s while Byzantine validators act.
+//   - release: the funds of an expired hold return within the bound of settlement.
 //   - recovery: the schedule ends within 120 s of the fault phase.
 //
 // A validator is online if it is correct, free of injected faults, connected, within one height of

@@ -62,6 +62,9 @@ func TestFixedSeeds(t *testing.T) {
 	for _, branch := range []string{"unauthorized", "frozen", "paused", "under_new_issuer"} {
 		require.Positive(t, summary.Counters["branch/account_"+branch], branch)
 	}
+	for _, branch := range []string{"settle_succeeded", "reject_succeeded", "expire_succeeded", "settle_hold_expired", "reject_hold_settled"} {
+		require.Positive(t, summary.Counters["branch/hold_"+branch], branch)
+	}
 	for _, expected := range behaviors {
 		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)
 	}

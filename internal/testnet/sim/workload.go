@@ -55,9 +55,10 @@ type submission struct {
 }
 
 type workload struct {
-	pending       []*submission
-	nonce         uint64
-	keyedPayments []*keyedPayment
+	pending          []*submission
+	nonce            uint64
+	keyedPayments    []*keyedPayment
+	reservationCount int
 }
 
 func (s *simulation) scheduleWorkload() {
