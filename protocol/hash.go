@@ -42,6 +42,7 @@ const (
 	DomainPaymentContents Domain = 34
 	DomainBatch           Domain = 40
 	DomainBatchPayload    Domain = 41
+	DomainDelegation      Domain = 44
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -55,6 +55,9 @@ func PeerAddressesPath(home string) string {
 	return filepath.Join(DataDirectory(home), "peer_addresses")
 }
 
+// DelegationPath returns the path of the delegation with which a node opens sessions while its remote signer is unavailable.
+func DelegationPath(home string) string { return filepath.Join(DataDirectory(home), "delegation") }
+
 // SnapshotRequestPath returns the path of the file that exists while a snapshot is needed.
 func SnapshotRequestPath(home string) string {
 	return filepath.Join(DataDirectory(home), "snapshot.json")

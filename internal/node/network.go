@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/network/sendqueue"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/operations/remotesigner"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/blocklog"
@@ -72,11 +73,16 @@ func (n *network) start(key votingkey.Key, target peerHandler, system *rules.Sys
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	n.transport, err = transport.New(transport.Config{
+	settings := transport.Config{
 		Key: key, Genesis: system.Genesis, Capabilities: wire.GetOfferedCapabilities(n.release, n.needsHints), Listener: listener, Logger: n.logger, Handler: n,
 		Transitions: n.directory, Role: n.role, PartnerAddress: n.settings.PartnerAddress,
-	})
-	if err != nil {
+	}
+	if client, isRemote := key.(*remotesigner.Client); isRemote {
+		delegate := remotesigner.NewDelegate(client, config.DelegationPath(n.home))
+		settings.FindDelegatedCertificate = delegate.FindCertificate
+		n.loop.workers.Go(func() { delegate.Run(n.loop.lifetime) })
+	}
+	if n.transport, err = transport.New(settings); err != nil {
 		return err
 	}
 	n.updatePeers(system)

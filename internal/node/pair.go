@@ -29,7 +29,7 @@ func (n *Node) openCore(settings replica.Config) (core, error) {
 	host, hasPartner := environment{n.loop, n.network, n.storage.signer}, n.network.settings.PartnerAddress != ""
 	if n.storage.remoteSigner != nil {
 		n.network.role = transport.RoleStandby
-		return standby.NewSupervisor(standby.Config{Replica: settings, HasPartner: hasPartner}, pairHost{host}, observer{n})
+		return standby.NewSupervisor(standby.Config{Replica: settings, HasPartner: hasPartner, IsFirst: n.network.settings.AdvertisedAddress < n.network.settings.PartnerAddress}, pairHost{host}, observer{n})
 	}
 	if hasPartner {
 		return nil, errors.New("peer.partner_address is set, but this node has no remote signer; see docs/runbooks/upgrade.md")

@@ -210,6 +210,7 @@ func TestNodeOutlastsTheFailuresOfItsSigner(t *testing.T) {
 	o.node.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
 		return strings.Contains(status.GetReason(), signer.ErrUnavailable.Error())
 	})
+	o.requireFollowingWithoutSigner()
 	o.startSigner()
 	require.Equal(t, fenceHeight, o.waitForVotes(o.home).FenceHeight)
 

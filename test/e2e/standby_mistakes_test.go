@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
 // requireRefusedAsDuplicate requires that second signs nothing at signerHome, while the process in votingHome keeps voting.
@@ -51,5 +52,32 @@ func TestStandbyDisplacesNoNodeThatSignsWithItsOwnKey(t *testing.T) {
 	primary.start(latestRelease)
 	waitUntilCurrent("voting", primary)
 	requireRefusedAsDuplicate(o, standby, primary.home)
+	requireNoEvidence(t, members)
+}
+
+func TestPairThatRestartsWithoutItsSignerFollowsTheChain(t *testing.T) {
+	t.Parallel()
+	network, members := foundConsortium(t, 4, latestRelease)
+	primary, standby := members[0], network.createMember("standby", members[0].Operator)
+	o := newSignerOperator(t, primary)
+	o.variables = append(o.variables,
+		"STANDBY="+standby.home, "STANDBY_ADDRESS="+standby.PeerAddress, "GENESIS_HASH="+network.genesis.Hash().String(), "GENESIS_DIRECTORY="+network.getGenesisDirectory())
+	o.followManual("Move a validator")
+	o.runScript(0, `nerova signer authorize --home "$SIGNER" standby --output standby.toml && nerova signer connect --home "$STANDBY" standby.toml`)
+	followUpgradeManual(o, "Set up a standby", map[string]*member{`"$NODE"`: primary, `"$STANDBY"`: standby})
+
+	o.process.Kill()
+	for _, restarted := range [][]*member{{standby}, {primary, standby}} {
+		for _, node := range restarted {
+			node.process.Kill()
+			node.start(latestRelease)
+		}
+		height := settleTransfer(t, network.newClient(nil, primary, standby), protocol.Address{byte(len(restarted))}).Block.Header.Height
+		for _, node := range []*member{primary, standby} {
+			node.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() > height+3 })
+		}
+	}
+	o.startSigner()
+	require.Zero(t, o.waitForVotes(o.home).FenceHeight)
 	requireNoEvidence(t, members)
 }

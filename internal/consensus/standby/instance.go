@@ -43,7 +43,7 @@ func (i *instance) isCurrent() bool { return !i.isRetired && i.role == i.supervi
 
 // translateSender returns the key by which the replica knows the peer that the host knows by key.
 func (i *instance) translateSender(key protocol.PublicKey) protocol.PublicKey {
-	if i.role.isActive() && key == i.supervisor.getVotingKey() {
+	if i.role.hasVotingKey() && key == i.supervisor.getVotingKey() {
 		return i.supervisor.standbyKey.PublicKey()
 	}
 	return key
@@ -123,7 +123,7 @@ func (i *instance) CallSigner(request signer.Request, done func(signer.Reply, er
 
 // Confirm implements replica.SharedSigner.
 func (i *instance) Confirm(action func()) {
-	if s := i.supervisor; i.isCurrent() && len(s.confirmations) < maxConfirmationCount {
+	if s := i.supervisor; i.isCurrent() && i.role.isActive() && len(s.confirmations) < maxConfirmationCount {
 		s.addConfirmation(action)
 	}
 }

@@ -80,6 +80,7 @@ func (s *Supervisor) sendPoll(grant *signer.Grant) {
 		} else {
 			s.handlePollError(err)
 		}
+		s.selectUpstream()
 		if s.role == sentRole && s.role.isActive() && s.isSettled() {
 			s.finishConfirmations(hasReply, sentAt, confirmations)
 		}

@@ -30,6 +30,9 @@ func (s *Supervisor) publishAvailability() {
 		availability.CurrentUntil, availability.ClockOriginMs = s.carried.CurrentUntil, s.carried.ClockOriginMs
 		availability.IsDrained = availability.IsDrained && s.config.Replica.Pool.Len() == 0
 	}
+	if s.current.role.isObserving && availability.Mode == nodeinfo.ModeFenced {
+		availability.Mode = nodeinfo.ModeFollowing
+	}
 	isFollowing := availability.Mode == nodeinfo.ModeFollowing || availability.Mode == nodeinfo.ModeStarting
 	switch isStandby := !s.current.role.isActive(); {
 	case isStandby && (availability.Mode == nodeinfo.ModeFollowing || (isFollowing && availability.CurrentUntil > 0)):
@@ -59,6 +62,8 @@ func (s *Supervisor) voidAvailability() {
 
 func (s *Supervisor) describeStandby() string {
 	switch {
+	case s.role.isObserving:
+		return fmt.Sprintf("the node follows the validators without voting: %v", s.pollErr)
 	case s.pollErr != nil:
 		return fmt.Sprintf("the node cannot take over: %v", s.pollErr)
 	case s.sharesName:

@@ -39,6 +39,8 @@ type Config struct {
 	Replica replica.Config
 	// HasPartner means that a second node is configured.
 	HasPartner bool
+	// IsFirst is true at exactly one of the two nodes. That one observes the validators if both lack the signer.
+	IsFirst bool
 }
 
 // Supervisor takes the place of a replica.Replica on the event loop.
@@ -62,6 +64,8 @@ type Supervisor struct {
 	poller
 	takeover
 	lockedBody lockedBody
+	// upstreamSelectedAt is the last change of role.isObserving.
+	upstreamSelectedAt time.Duration
 	// longest is the published availability with the latest deadline, which stays true. carried is its value at the last change of role.
 	longest, carried, published replica.Availability
 	// drainAt is when the replica drains although no standby has taken over, or zero.
@@ -73,9 +77,14 @@ type Supervisor struct {
 type role struct {
 	// granted is the signer's state at the grant.
 	granted *signer.State
+	// isObserving means that a standby has ordinary sessions with the validators. See selectUpstream.
+	isObserving bool
 }
 
 func (r role) isActive() bool { return r.granted != nil }
+
+// hasVotingKey reports whether the replica has the validator's identity.
+func (r role) hasVotingKey() bool { return r.isActive() || r.isObserving }
 
 // NewSupervisor returns a Supervisor that is a standby until the signer grants it an epoch.
 func NewSupervisor(config Config, host Host, observer replica.Observer) (*Supervisor, error) {
@@ -147,11 +156,11 @@ func (s *Supervisor) replaceInstance() {
 	if s.role.isActive() {
 		s.limitSignal()
 		s.current.replica.RecordConfirmation(s.grantedAt)
-		if s.current.succeedsPartner {
-			s.host.SetRole(transport.RoleActive)
-		} else {
-			s.host.SetRole(transport.RoleSole)
-		}
+	}
+	if s.current.succeedsPartner {
+		s.host.SetRole(transport.RoleActive)
+	} else if s.role.hasVotingKey() {
+		s.host.SetRole(transport.RoleSole)
 	}
 	for _, key := range s.connectedKeys {
 		s.current.replica.HandlePeerChange(s.current.translateSender(key), true)
@@ -166,11 +175,14 @@ func (s *Supervisor) startInstance() (err error) {
 	config, started := s.config.Replica, &instance{Host: s.host, Observer: s.observer, supervisor: s, role: s.role}
 	// The probes of a replica use the nonces from its own upward, one for each millisecond.
 	config.Nonce += s.replicaCount << 44
-	if s.role.isActive() {
+	switch {
+	case s.role.isActive():
 		config.SignerState, config.SharedSigner = *s.role.granted, started
 		started.succeedsPartner = s.isPartnerPresent()
 		config.IsRecordConfirmed = started.succeedsPartner && s.isRecordConfirmed(config.SignerState)
-	} else {
+	case s.role.isObserving:
+		config.SignerState, config.SharedSigner = observingState, started
+	default:
 		config.Key, config.SignerState = s.standbyKey, signer.State{HasRecord: true}
 	}
 	s.current, s.replicaCount = started, s.replicaCount+1

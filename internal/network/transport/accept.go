@@ -100,16 +100,18 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 		if err != nil {
 			return nil, err
 		}
-		config := NewTLSConfig(t.certificate, key)
 		if isOffer(clientHello) {
 			if !t.allowOffer() {
 				return nil, errOfferDeclined
 			}
+			config := NewTLSConfig(t.certificate, key)
 			config.NextProtos = []string{offerProtocol}
-		} else if p = t.recordClientHello(key); p == nil {
+			return config, nil
+		}
+		if p = t.recordClientHello(key); p == nil {
 			return nil, fmt.Errorf("key %s is neither a validator nor a configured peer", key)
 		}
-		return config, nil
+		return t.newSessionTLSConfig(p), nil
 	}
 	config := &tls.Config{GetConfigForClient: selectConfig, SessionTicketsDisabled: true}
 	accepted := &connection{socket: buffered, tls: tls.Server(buffered, config)}

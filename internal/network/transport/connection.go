@@ -25,7 +25,9 @@ type connection struct {
 	isMultiplexed bool
 	// isLocalStandby is the isStandby of the sent preface.
 	isLocalStandby bool
-	writtenLane    Lane
+	// isRemoteDelegated means that the other end presented a delegation.
+	isRemoteDelegated bool
+	writtenLane       Lane
 }
 
 // writeChunks packs chunks into full TLS records, and the records into few

@@ -157,7 +157,7 @@ func (t *Transport) dialConnection(c *candidate, address string) (*connection, e
 	if err != nil {
 		return nil, err
 	}
-	config := NewTLSConfig(t.certificate, c.peer.key)
+	config := t.newSessionTLSConfig(c.peer)
 	config.ServerName = ServerNameForDialer(t.publicKey)
 	dialed := &connection{socket: buffered, tls: tls.Client(buffered, config)}
 	if err := t.authenticateListener(c, dialed, address); err != nil {

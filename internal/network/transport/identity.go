@@ -37,8 +37,11 @@ func parseServerName(serverName string) (protocol.PublicKey, error) {
 // CreateCertificate wraps key in a certificate. Peers read only the public key from it, so it
 // never expires, needs no correct clock, and can have an issuer whose key is no secret.
 func CreateCertificate(key votingkey.Key) (tls.Certificate, error) {
+	return createCertificate(key, &x509.Certificate{})
+}
+
+func createCertificate(key votingkey.Key, template *x509.Certificate) (tls.Certificate, error) {
 	signer, issuer := votingkey.NewTLSSigner(key), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), issuer)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create TLS certificate: %w", err)

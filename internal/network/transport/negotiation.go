@@ -118,8 +118,10 @@ func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, erro
 			handshakeDuration := s.connections[LaneConsensus].socket.createdAt.getElapsed()
 			refusal, timeoutTicks = decisionRedundant, probeTicks+int64(handshakeDuration/tickInterval)
 		}
-		if isResponsive, err := existing.probePeer(s.ctx, timeoutTicks); isResponsive || err != nil {
-			return refusal, err
+		if !existing.yieldsTo(s) {
+			if isResponsive, err := existing.probePeer(s.ctx, timeoutTicks); isResponsive || err != nil {
+				return refusal, err
+			}
 		}
 		existing.cancel(errSuperseded)
 		select {

@@ -119,6 +119,9 @@ func (t *Transport) exchangePrefaces(p *peerState, c *connection, sessionID rand
 	if c.remotePreface.processID == t.processID {
 		return errors.New("peer.partner_address leads to this node itself")
 	}
+	if c.isRemoteDelegated = verifyPeerKey(c.tls.ConnectionState(), p.key) != nil; c.isRemoteDelegated && c.remotePreface.isStandby {
+		return errDelegatedStandby
+	}
 	if c.isLocalStandby && !(offered & c.remotePreface.capabilities).Contains(CapabilityStandby) {
 		return errPeerLacksParked
 	}

@@ -155,6 +155,11 @@ func (t *Transport) awaitActivation(s *session) bool {
 		if existing == nil {
 			return true
 		}
+		// The local node may have been the standby, and the remote one a delegate.
+		if s.yieldsTo(existing) {
+			s.cancel(errSuperseded)
+			return false
+		}
 		existing.cancel(errDisplaced)
 		event = existing.done
 	}

@@ -65,6 +65,8 @@ type Config struct {
 	Role Role
 	// PartnerAddress, unless it is empty, is that of the other node with Key. The Handler knows that node by Key.
 	PartnerAddress string
+	// FindDelegatedCertificate, unless it or its result is nil, replaces Key in the handshake of a session. It must not block.
+	FindDelegatedCertificate func() *tls.Certificate
 
 	// lookUpHost defaults to the system's resolver.
 	lookUpHost lookUpFunc
@@ -88,7 +90,8 @@ type Transport struct {
 	transitions  TransitionExchange
 	offerLimiter *rate.Limiter
 	// partnerAddress is Config.PartnerAddress.
-	partnerAddress string
+	partnerAddress           string
+	findDelegatedCertificate func() *tls.Certificate
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -147,6 +150,7 @@ func New(config Config) (*Transport, error) {
 		timeScale:      1,
 		flushTimeout:   cmp.Or(config.flushTimeout, flushTimeout),
 	}
+	t.findDelegatedCertificate = config.FindDelegatedCertificate
 	if t.lookUpHost == nil {
 		t.lookUpHost = net.DefaultResolver.LookupHost
 	}

@@ -1,6 +1,7 @@
 package remotesigner
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -120,7 +121,8 @@ func (s *server) executeRequest(node Node, request signer.Request) (reply signer
 }
 
 func (s *server) signStatement(node Node, statement votingkey.Statement) (signature protocol.Signature, err error) {
-	switch class, err := statement.Classify(); {
+	class, err := statement.Classify()
+	switch err = cmp.Or(err, statement.CheckLifetime(time.Now())); {
 	case err != nil:
 		return signature, wrapRefusal(err)
 	case class.Genesis != s.genesis && statement.Domain != protocol.DomainDescriptor:

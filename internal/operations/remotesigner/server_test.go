@@ -131,6 +131,7 @@ func TestTypedRequestsYieldNoBallotOrPayment(t *testing.T) {
 		"in hash domain 7":        {Domain: protocol.DomainVote, Value: slices.Concat(genesis[:], codec.Encode(ballot))},
 		"transaction of kind 1":   {Domain: protocol.DomainTransaction, Value: encodeBody(genesis, protocol.Transfer{})},
 		"belongs to network":      {Domain: protocol.DomainTransaction, Value: encodeBody(protocol.Hash{1}, protocol.Signal{})},
+		"the delegation expires":  votingkey.Delegation{Genesis: genesis, ExpiresAtMs: 1 << 62}.BuildStatement(),
 		"may not sign for govern": {Domain: protocol.DomainTransaction, Value: approval},
 	} {
 		signature, err := client.SignValue(statement.Domain, statement.Value)

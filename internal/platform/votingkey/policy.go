@@ -20,6 +20,7 @@ var networkDomains = []protocol.Domain{
 	protocol.DomainLinkState,
 	protocol.DomainNotice,
 	protocol.DomainBatch,
+	protocol.DomainDelegation,
 }
 
 // maintenanceKinds are those of the transactions that a node submits by itself. None lets its signer choose a payee.

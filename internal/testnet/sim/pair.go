@@ -157,6 +157,10 @@ func (p *process) checkPairHandshake(message wire.Message, isReceived bool) {
 // SetRole implements standby.Host.
 func (p *process) SetRole(role transport.Role) {
 	s := p.simulation
+	// The simulator has no delegations, so a standby that lacks its signer opens no session.
+	if p.isStandby && !p.supervisor.DescribePair().IsActive {
+		return
+	}
 	s.incrementCounter("branch/standby_role_changed")
 	if p.isStandby = role == transport.RoleStandby; p.isStandby {
 		for _, closed := range p.links {
