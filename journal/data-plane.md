@@ -53,7 +53,7 @@ A step from nothing to 3,000 tx/s at one distant origin was refused 1,620 times 
 
 `go test ./internal/testnet/sim -lanes` runs the scenarios of earlier versions on lanes. Apart from those that inspect segments, these failed:
 
-- `TestSlowQuorumKeepsItsThroughput`: half of 3,000 tx/s is refused. The scenario adds 400 ms of latency that the measured round trips lack, so I suspect that owners take it for queueing.
+- `TestSlowQuorumKeepsItsThroughput`, which adds 800 ms to every round trip: half of 3,000 tx/s was refused. I first blamed the pacing, wrongly. An origin's credit was what 300 ms had echoed, so on a longer path it shrank with every round trip. The credit, the permitted wait and the window now grow with the round trip, and 40 seeds refuse 3 to 18%. Validators still take such paths for queueing. Subtracting half of the round trip to the owner changed nothing.
 - `TestBacklogOfAnOutageSettlesWithoutRefusals`: lanes refuse payments after 3 s of an outage, where segments queue 20 s of them.
 - Two scenarios of a needed validator on a link of 1 Mbit/s or less missed their limits on two of four seeds, and stay at version 5. Owners pace by the median relay, and so ignore that validator.
 

@@ -87,12 +87,13 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
 	p.blockLimit.beginHeight()
 	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
-	p.layouts, p.current.pullTime = p.listLayouts(), pullDelay
+	var roundTrip time.Duration
 	if farthestFirst := height.Current.OtherKeys(); len(farthestFirst) > 0 {
 		// One slow validator must not exempt every proposer.
-		p.current.pullTime += validatorPeers{p}.GetRoundTrip(farthestFirst[len(farthestFirst)/3])
+		roundTrip = validatorPeers{p}.GetRoundTrip(farthestFirst[len(farthestFirst)/3])
 	}
-	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval()})
+	p.layouts, p.current.pullTime = p.listLayouts(), pullDelay+roundTrip
+	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval(), RoundTrip: roundTrip})
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	return nil
 }

@@ -71,9 +71,11 @@ func (b *backlog) recordFault(now time.Duration) {
 
 // countFreeUnits returns how much more may be admitted. burstUnits is the limit without any sign of overload,
 // and shareUnits is this node's equal part of a full block.
-func (b *backlog) countFreeUnits(now time.Duration, burstUnits, shareUnits int) int {
+func (b *backlog) countFreeUnits(now, roundTrip time.Duration, burstUnits, shareUnits int) int {
 	wait, limit, minUnits := b.getWait(now), burstUnits, min(minBacklogUnits, 1+shareUnits)
-	if wait >= minWait {
+	// An echo takes three hops, which on long paths exceed minWait without any queue.
+	transit := min(max(0, roundTrip*3/2-minWait*3/4), maxWait)
+	if wait -= transit; wait >= minWait {
 		if now >= b.limitedUntil {
 			b.limitedSince = now
 		}
@@ -87,6 +89,7 @@ func (b *backlog) countFreeUnits(now time.Duration, burstUnits, shareUnits int) 
 		if now < b.limitedSince+maxWait {
 			limit = max(limit, int(b.recentlyDrained.sum*float64(drainPeriod)/float64(creditPeriod)))
 		}
+		limit += int(b.drained.sum * float64(transit) / float64(drainPeriod))
 	}
 	if now < b.faultyUntil {
 		limit = max(limit, max(minUnits, b.drainedBeforeFault)*int(faultDuration/drainPeriod))

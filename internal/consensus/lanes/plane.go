@@ -17,6 +17,8 @@ type Height struct {
 	// Layouts holds the open terms. The first is the one for new transactions.
 	Layouts       []*Layout
 	BlockInterval time.Duration
+	// RoundTrip is the longest one to the nearest two thirds of the validators.
+	RoundTrip time.Duration
 }
 
 // Commit describes a committed block.
@@ -59,6 +61,7 @@ func NewPlane(now time.Duration, config Config) *Plane {
 
 // BeginHeight closes every term that height does not list. Origins send the transactions of those again.
 func (p *Plane) BeginHeight(height Height) {
+	p.store.window.roundTrip = height.RoundTrip
 	p.store.window.blockInterval = height.BlockInterval
 	p.store.setTerms(height.Layouts)
 	p.owners = slices.DeleteFunc(p.owners, func(own *owner) bool { return !p.store.isOpen(own.lane.ownership) })
@@ -86,7 +89,7 @@ func (p *Plane) Flush(now time.Duration) effect.List { return p.origin.flush(now
 // CountFreeUnits returns how much more may be submitted without a long wait.
 func (p *Plane) CountFreeUnits(now time.Duration) int {
 	window := &p.store.window
-	return p.origin.backlog.countFreeUnits(now, min(int(maxBoost*window.rate*maxWait.Seconds()), 3*window.blockLimit), window.blockLimit/p.store.layouts[0].validators.Len())
+	return p.origin.backlog.countFreeUnits(now, window.roundTrip, min(int(maxBoost*window.rate*maxWait.Seconds()), 3*window.blockLimit), window.blockLimit/p.store.layouts[0].validators.Len())
 }
 
 // RecordLateBlock notes that a fault has delayed the current height, so that the resulting backlog is not taken for overload.

@@ -226,6 +226,8 @@ func (o *origin) forwardEntries(now time.Duration, used *route, queues ...int) (
 	echoed.add(now, creditPeriod, 0)
 	share := o.store.window.getSendLimit(owned.layout, 1) / owned.layout.validators.Len()
 	credit := max(minCredit, min(share/2, maxBatchUnits), min(2*share, burstCredit), int(echoed.sum))
+	// A credit that covers less than the three hops of an echo would lower the echoed rate, and so itself.
+	credit = max(credit, int(float64(credit)*float64(min(maxWait, o.store.config.Peers.GetRoundTrip(owned.getKey())*2))/float64(creditPeriod)))
 	for {
 		list := o.takeEntries(now, used, min(maxBatchUnits, credit-used.unechoedUnits), queues)
 		if len(list) == 0 {

@@ -11,6 +11,9 @@ const (
 	// The windows hold what commits within the block interval plus windowSlack, at no less than minRate units a second.
 	windowSlack = 700 * time.Millisecond
 	minRate     = 15_000
+	// On long paths, a batch needs slackRoundTrips from its owner to its commit, besides the wait for a cutoff.
+	slackRoundTrips = 3
+	maxWindowSlack  = 3 * time.Second
 	// While batches are queued, owners assume no more than the committed rate, but at least minRate over maxFloorDivisor.
 	// Without queueing, that floor grows by floorGrowth a second.
 	maxFloorDivisor = 5
@@ -33,7 +36,8 @@ type committedBlock struct {
 // window bounds what a lane holds beyond its last committed batch. The receive limit depends
 // only on committed blocks, so a failed round frees nothing, and validators agree on it.
 type window struct {
-	blockInterval time.Duration
+	// roundTrip is that of Height.
+	blockInterval, roundTrip time.Duration
 	// blockLimit is the size of the largest block that this node would propose.
 	blockLimit int
 	// blocks begins with the last one that is at least ratePeriodMs older than the head.
@@ -77,7 +81,9 @@ func (w *window) recordQueueing(delay time.Duration) {
 	w.wasCongested = w.wasCongested || delay > neutralDelay
 }
 
-func (w *window) getDuration() time.Duration { return w.blockInterval + windowSlack }
+func (w *window) getDuration() time.Duration {
+	return w.blockInterval + min(max(windowSlack, slackRoundTrips*w.roundTrip), maxWindowSlack)
+}
 
 // getHeadTimeMs returns zero before the first commit.
 func (w *window) getHeadTimeMs() uint64 {

@@ -69,6 +69,9 @@ var knownFailures = map[string][]knownFailure{
 	"TestLaggingNodeForwardsBeforeTheCutoff": {
 		{"too many transactions are forwarded again", 1, 40, 8},
 	},
+	"TestLanesKeepTheirThroughputOnLongPaths": {
+		{"payments are refused", 40, 40, unbounded},
+	},
 	"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum": {
 		{"sends link states", 4, 40, 750},
 		{"a round fails", 4, 40, 4},

@@ -87,3 +87,21 @@ func TestLanesKeepReceiptsFastInARing(t *testing.T) {
 		requireLess(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond, "p99 exceeds the limit")
 	})
 }
+
+// Every round trip of an exact quorum grows by 800 ms.
+func TestLanesKeepTheirThroughputOnLongPaths(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		const duration = 30 * time.Second
+		s := newLoadedScenario(t, 4, release.Number, duration)
+		s.scheduleAt(loadStartAt, func() {
+			s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+			s.addLatency(400*time.Millisecond, duration)
+		})
+		load := offerLoad(s, 3000)
+		load.runUntilSettled(t)
+		t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+
+		require.Less(t, 4*load.refusedCount, len(load.settled), "the throughput collapses")
+		require.Zero(t, load.refusedCount, "payments are refused")
+	})
+}
