@@ -49,6 +49,14 @@ As first integrated, lanes collapsed under overload on real links, which neither
 
 A step from nothing to 3,000 tx/s at one distant origin was refused 1,620 times in the simulator. Its credit needs several round trips to grow, and the rate of the last second lagged. For the first 2 s of a backlog, the limit now follows the rate of the last 300 ms.
 
+## 150 machines
+
+The reference fleet ran `c0ae0a76` once, with AVX-512. At 50,000 tx/s the p99 was 2.33 s, although a validator used only 0.96 of its two cores. That step has two halves: each of the first ten seconds after it had a p99 of 1.9 to 2.6 s, and each of the last eight 1.4 to 1.5 s. All five regions saw the same, so no single owner was the cause.
+
+In the slow half, two proposals left 540 and 780 ms after their cutoffs instead of about 100, and the median validator computed for 1.0 to 1.2 s a height instead of 0.75. That fits a second execution of the whole block. On that build, one transaction that an origin had sent to two lanes discarded the early execution; `6643d335` ended that. With it, seven processes on a busy machine excluded transactions from 28 of 30 blocks, and every proposer still kept its prefix. The fleet's logs do not show exclusions, so this cause is inferred. Syncs also took two to three times as long in that half, which I have not explained.
+
+The remaining 100 ms are the last signature checks, the running part of the early execution, the remainder and the hashes of the header. I did not measure them apart on the fleet.
+
 ## What remains
 
 `go test ./internal/testnet/sim -lanes` runs the scenarios of earlier versions on lanes. Apart from those that inspect segments, these failed:
