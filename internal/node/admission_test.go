@@ -226,9 +226,17 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 	watchMint := func(deliver func([]nodeinfo.Outcome)) func() {
 		return n.Watch([]protocol.TransactionID{mint.ID()}, deliver, allowLoad)
 	}
-	n.receipts.mutex.Lock()
-	n.receipts.evictBlock(height)
-	n.receipts.mutex.Unlock()
+	evictBlock := func() {
+		n.receipts.mutex.Lock()
+		defer n.receipts.mutex.Unlock()
+		n.receipts.evictBlock(height)
+	}
+	evictBlock()
+	n.receipts.exemptDurationMs = uint64(time.Hour.Milliseconds())
+	require.Equal(t, height, n.requireSuccess(n.awaitOutcome(watchMint)), "a block is exempt by its age too")
+
+	evictBlock()
+	n.receipts.exemptDurationMs = 1
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(watchMint))
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
 		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{AllowBlockLoad: allowLoad})

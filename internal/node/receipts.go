@@ -13,9 +13,9 @@ const (
 	// maxCachedResults bounds the results of old blocks in memory, about 60 MB. An
 	// arbitrary block is evicted beyond it.
 	maxCachedResults = 500_000
-	// The latest exemptBlockCount blocks, and those of the last exemptDurationMs, are always loaded, because failover needs them.
-	exemptBlockCount = 16
-	exemptDurationMs = 16_000
+	// The latest exemptBlockCount blocks, and those of the last defaultExemptDurationMs, are always loaded, because failover needs them.
+	exemptBlockCount        = 16
+	defaultExemptDurationMs = 16_000
 	// The latest retainedBlockCount blocks need no loading.
 	retainedBlockCount = 3
 )
@@ -34,8 +34,9 @@ func (b *blockReceipts) buildReceipt(index int) *protocol.Receipt {
 // receiptReader finds the receipts of earlier blocks. It rebuilds one tree at a
 // time, so that a burst of resubmissions cannot occupy every core.
 type receiptReader struct {
-	log  *blocklog.Log
-	fork *forkCheckpoint
+	log              *blocklog.Log
+	fork             *forkCheckpoint
+	exemptDurationMs uint64
 	// loadMutex is held during disk reads, and mutex is not.
 	loadMutex, mutex sync.Mutex
 	blocks           map[uint64]*blockReceipts
@@ -43,7 +44,7 @@ type receiptReader struct {
 }
 
 func newReceiptReader(log *blocklog.Log, fork *forkCheckpoint) *receiptReader {
-	return &receiptReader{log: log, fork: fork, blocks: map[uint64]*blockReceipts{}}
+	return &receiptReader{log: log, fork: fork, exemptDurationMs: defaultExemptDurationMs, blocks: map[uint64]*blockReceipts{}}
 }
 
 // findReceipt returns nil if no retained block holds the transaction.
@@ -109,7 +110,7 @@ func (r *receiptReader) isExempt(header protocol.Header) bool {
 		return true
 	}
 	last, err := r.log.ReadHeader(lastHeight)
-	return err == nil && header.TimeMs+exemptDurationMs > last.Header.TimeMs
+	return err == nil && header.TimeMs+r.exemptDurationMs > last.Header.TimeMs
 }
 
 // addLatestBlock keeps the tree that execution has built, for the clients that fail over from other nodes.

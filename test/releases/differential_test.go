@@ -62,7 +62,14 @@ func requireReleasesAgree(t *testing.T, chain rules.Vectors) {
 func requireSameOutcomes(t *testing.T, releaseNumber int, path string, chain rules.Vectors, expected []string) {
 	output, err := runVectors(t, releaseNumber, "--input", path)
 	actual := slices.Collect(strings.Lines(output))
-	version := protocol.ReadHeader(codec.NewReader(chain.GenesisHeader)).NextVersion
+	genesis := protocol.ReadHeader(codec.NewReader(chain.GenesisHeader))
+	// A chain that begins with a transition has the state of the earlier version, which a still earlier release cannot decode.
+	if genesis.Version != genesis.NextVersion && releaseNumber < int(genesis.Version) {
+		require.Error(t, err)
+		require.Empty(t, actual)
+		return
+	}
+	version := genesis.NextVersion
 	for index, line := range actual {
 		require.Equal(t, expected[index], line, "release %d differs from release %d on %x", releaseNumber, release.Number, chain.Blocks[index].Transactions)
 		if !strings.Contains(line, "rejection=") {

@@ -134,6 +134,6 @@ func TestStoredPeerAddressesAreDialed(t *testing.T) {
 			Key: key, Genesis: document.Hash(), FS: vfs.OS, Path: config.PeerAddressesPath(home), Network: &peers, Logger: slog.Default(),
 			Settings: config.Peer{AdvertisedAddress: "127.0.0.1:1"}, // Only a node of a local network dials loopback addresses.
 		}).SetValidators(validators, validators)
-		require.Contains(t, peers, transport.Peer{PublicKey: expected.PublicKey, Address: expected.PeerAddress})
+		require.Contains(t, peers, transport.Peer{PublicKey: expected.PublicKey, Address: expected.PeerAddress, IsValidator: true, MayRefuse: true})
 	})
 }
