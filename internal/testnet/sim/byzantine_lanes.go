@@ -194,6 +194,6 @@ func newEmptyProposal(namesRanges bool) func(*process, wire.Message, []protocol.
 // findFirstProposer returns the first-ranked validator of round 0, if the set does not change until height.
 func (s *simulation) findFirstProposer(height uint64) *host {
 	validators := s.ledger.system.Validators
-	index, _ := s.getElection().NewRanking(validators, height, 0, s.ledger.system.Proposers.ListSuspended(validators, height)...).FindFirst(func(int) bool { return true })
+	index, _ := s.getElection().RankProposers(s.ledger.system.GetMembership(), s.ledger.system.Proposers, height, 0).FindFirst(func(int) bool { return true })
 	return s.hostsByKey[validators.At(index).PublicKey][0]
 }

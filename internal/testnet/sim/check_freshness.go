@@ -13,7 +13,8 @@ func (s *simulation) checkFreshness() {
 		if p == nil || target.isFaultyByRole || !p.isCurrent() || p.height+2 > s.ledger.header.Height {
 			continue
 		}
-		if age := s.now - s.ledger.commitTimes[p.height+1]; age > s.plan.blockInterval+maxStateDelay {
+		interval := time.Duration(p.chain.Head().System.Parameters.BlockIntervalMs) * time.Millisecond
+		if age := s.now - s.ledger.commitTimes[p.height+1]; age > interval+maxStateDelay {
 			s.reportViolation("fresh_reads", "%s answers clients at height %d, %s after height %d committed", target, p.height, age, p.height+2)
 		}
 	}

@@ -9,8 +9,6 @@ import (
 	"nerova.example/ledger/internal/ledger/release"
 )
 
-const shortBlockInterval = 100 * time.Millisecond
-
 // newShortBlockNetwork returns seven validators in five regions, without clients.
 func newShortBlockNetwork(t *seededTest) *simulation {
 	t.Helper()

@@ -17,6 +17,8 @@ type plan struct {
 	isWideArea            bool
 	regions               regionPlan
 	blockInterval         time.Duration
+	// intervalChangeCount is how often governance changes blockInterval.
+	intervalChangeCount int
 	// maxClockError bounds the offset of a clock without a fault.
 	maxClockError time.Duration
 

@@ -51,6 +51,23 @@ func TestFixedSeedsWithRelayedFirstRounds(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithShortBlocks(t *testing.T) {
+	t.Parallel()
+	for index := range 2 * *seedCountFlag {
+		seed := 2**firstSeedFlag + index
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if testing.Short() && index > 0 {
+				t.Skip("one schedule suffices for the race detector")
+			}
+			t.Parallel()
+			result, err := Run(t.Context(), Options{Seed: seed, HasShortBlocks: true, RelaysFirstRound: seed%2 == 1})
+			require.NoError(t, err)
+			require.Nil(t, result.Violation)
+			require.GreaterOrEqual(t, result.Height, uint64(MinHeight))
+		})
+	}
+}
+
 func TestHealthyCollectorsReplaceDirectVotesAndProbes(t *testing.T) {
 	t.Parallel()
 	for _, layout := range []struct {

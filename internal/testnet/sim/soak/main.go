@@ -31,6 +31,7 @@ var (
 	hasRemoteKeys    = flag.Bool("remote-keys", false, "sign statements off the event loop, as with a remote signer")
 	relaysFirstRound = flag.Bool("relays", false, "send the votes of round 0 through collectors, as sets with short blocks do")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
+	hasShortBlocks   = flag.Bool("short-blocks", false, "add preferred regions, block intervals from 100 ms and changes of the interval")
 	failsFast        = flag.Bool("fail-fast", false, "stop at the first violation")
 	isTraced         = flag.Bool("trace", false, "print faults, commits and node logs to standard error")
 	tracesMessages   = flag.Bool("trace-messages", false, "like --trace, with every sent message")
@@ -100,6 +101,7 @@ func startWorkers(ctx context.Context) <-chan sim.Result {
 	for range *workerCount {
 		workers.Go(func() {
 			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, RelaysFirstRound: *relaysFirstRound, HasRemoteKeys: *hasRemoteKeys, TracesMessages: *tracesMessages}
+			options.HasShortBlocks = *hasShortBlocks
 			if *isTraced || *tracesMessages {
 				options.Trace = os.Stderr
 			}
