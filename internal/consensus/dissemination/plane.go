@@ -131,6 +131,8 @@ type Status struct {
 	IsOverloaded bool
 	// HasWaitingTransactions means that this node knows of a transaction that no committed block holds.
 	HasWaitingTransactions bool
+	// IsCensored means that the preferred proposers have omitted a transaction for seconds, so round 0 of the current height should fail.
+	IsCensored bool
 	// NeedsForwarding means that a proposer has no transactions until their senders know that it is the proposer.
 	NeedsForwarding bool
 }

@@ -28,6 +28,7 @@ type Plane struct {
 	layouts    []*lanes.Layout
 	blockLimit blockLimit
 	sender     sender
+	censorship censorshipDetector
 	// isLoadLight means that the last block was below maxSparseRate.
 	isLoadLight bool
 	follower    followerLimit
@@ -54,6 +55,8 @@ type heightState struct {
 	hasNamedRanges, hasFailedWithRanges bool
 	closing                             *closingBlock
 	report                              tipsReport
+	// isCensored is dissemination.Status.IsCensored.
+	isCensored bool
 }
 
 func newHeightState(view *peers.View) *heightState {
@@ -153,7 +156,8 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 	if block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges
 	}
-	effects := p.core.FinishHeight(now, commit)
+	effects := p.watchCensorship(now, block, units)
+	effects.Add(p.core.FinishHeight(now, commit)...)
 	p.next.report.isUrgent = len(p.core.ListOverdue(block.InclusionDeadline-p.current.pullTime)) > 0
 	return inclusion, effects
 }
@@ -242,7 +246,7 @@ func (p *Plane) GetStatus() dissemination.Status {
 	status := dissemination.Status{MaxBlockUnits: p.blockLimit.getUnits(), IsOverloaded: p.sender.isOverloaded}
 	if p.core != nil {
 		core := p.core.GetStatus()
-		status.DeliveryTimeout = core.RepairDelay + 2*p.current.pullTime
+		status.DeliveryTimeout, status.IsCensored = core.RepairDelay+2*p.current.pullTime, p.current.isCensored
 		status.ArrivedAt, status.HasWaitingTransactions = core.ArrivedAt, core.HasUnsettled || p.config.Pool.Len() > 0
 	}
 	return status

@@ -109,6 +109,10 @@ func (p *Pacemaker) computeLimit(budgetEnd time.Duration) time.Duration {
 	// The proposal, the prevotes and the precommits each take about as long, and one more delay is slack.
 	const delaysPerRound = 4
 	duration, usualDuration := minTimeout, 2*p.meter.computeTimeout(nil, minTimeout)
+	if len(p.current.Membership().Regions.Preferred) > 0 {
+		// A faulty region would have proposed most samples, so only failed heights show a slow network.
+		usualDuration = min(usualDuration, 2*minTimeout<<p.meter.backoffCount)
+	}
 	switch {
 	case p.IsLeaderless(p.round.number):
 		return never
