@@ -185,11 +185,12 @@ func TestScaledWindowDropsBlocksThatHaveBecomeLarge(t *testing.T) {
 	require.NoError(t, err)
 	large := protocol.Transactions(slices.Repeat([]*protocol.Transaction{transaction}, 100_000))
 
-	const unscaledWindowBlocks, maxWindowSize = 64, 96 << 20
+	// One peer delivers MaxRequestsPerPeer blocks to an unscaled window, before their size is known.
+	const maxWindowSize = 96 << 20
 	var scaledSize int
 	for _, request := range downloader.PlanRequests(0, firstHeight) {
 		isBuffered := downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: request.Height}, Transactions: large}})
-		if request.Height < firstHeight+unscaledWindowBlocks {
+		if request.Height < firstHeight+catchup.MaxRequestsPerPeer {
 			require.True(t, isBuffered)
 		} else if isBuffered {
 			scaledSize += large.ComputeSize()
