@@ -31,12 +31,16 @@ func newUpgradeCheckCommand() *cobra.Command {
 	}
 	home := addHomeFlag(command)
 	var options upgrade.ReplayOptions
-	command.Flags().IntVar(&options.MinBlockCount, "blocks", 10, "`number` of blocks to compare; up to six times as many while all are empty")
+	command.Flags().IntVar(&options.MinBlockCount, "blocks", 10, "`number` of blocks to compare; up to six times as many while all are empty. From protocol version 6, the default also covers 10 s")
 	command.Flags().BoolVar(&options.AllowsEmptyBlocks, "allow-empty-blocks", false, "pass although no transaction was compared, as in a network that is not yet in use")
 	timeout := command.Flags().Duration("timeout", 10*time.Minute, "longest duration of the check")
 	command.RunE = func(*cobra.Command, []string) error {
 		if options.MinBlockCount < 1 {
 			return newUsageError("--blocks is %d, expected at least 1", options.MinBlockCount)
+		}
+		if !command.Flags().Changed("blocks") {
+			// Short blocks would otherwise leave a tenth of the transactions to compare.
+			options.MinDuration = time.Duration(options.MinBlockCount) * time.Second
 		}
 		_, document, identityErr := datadir.LoadIdentity(*home)
 		if err := cmp.Or(checkConfiguration(*home), identityErr); err != nil {

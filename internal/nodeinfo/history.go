@@ -6,8 +6,8 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// RecentBlockCount is the number of heights for which a node keeps a BlockLatency.
-const RecentBlockCount = 300
+// RecentBlockCount is the number of heights for which a node keeps a BlockLatency: five minutes of 100 ms blocks.
+const RecentBlockCount = 3000
 
 // BlockLatency holds a node's own measurements of one block. Zero means not measured.
 type BlockLatency struct {

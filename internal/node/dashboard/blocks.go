@@ -43,6 +43,12 @@ func summarizeBlock(block protocol.CertifiedHeader, validators *protocol.Validat
 	return summary
 }
 
+// The plots cover minPlottedBlockCount blocks, or those of plottedDurationMs if they are more. main.js has the same limits.
+const (
+	minPlottedBlockCount = 300
+	plottedDurationMs    = 300_000
+)
+
 // blockCache reads each recent header once for all viewers, and none without a viewer.
 type blockCache struct {
 	mutex     sync.Mutex
@@ -54,7 +60,8 @@ func (c *blockCache) listBlocks(ledger Ledger, sample *monitoring.Sample, afterH
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lastHeight := sample.Header.Height
-	afterHeight = max(min(afterHeight, lastHeight), lastHeight-min(lastHeight, nodeinfo.RecentBlockCount))
+	blockCount := min(max(plottedDurationMs/sample.System.Parameters.BlockIntervalMs, minPlottedBlockCount), nodeinfo.RecentBlockCount)
+	afterHeight = max(min(afterHeight, lastHeight), lastHeight-min(lastHeight, blockCount))
 	for height := max(afterHeight+1, ledger.GetEarliestHeight()); height <= lastHeight; height++ {
 		summary := &c.summaries[height%nodeinfo.RecentBlockCount]
 		if summary.Height != height {

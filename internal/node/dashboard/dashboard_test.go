@@ -68,13 +68,22 @@ func requestOverview(mux *http.ServeMux, afterHeight any) *httptest.ResponseReco
 func TestViewersShareHeaderReads(t *testing.T) {
 	node, mux := newFakeNode(t), http.NewServeMux()
 	Register(mux, mux, node.newConfig())
-	for afterHeight, expectedCount := range map[uint64]int{0: nodeinfo.RecentBlockCount, lastHeight - 2: 2, lastHeight: 0, 1<<64 - 1: 0} {
+	for afterHeight, expectedCount := range map[uint64]int{0: minPlottedBlockCount, lastHeight - 2: 2, lastHeight: 0, 1<<64 - 1: 0} {
 		var actual overview
 		require.NoError(t, json.Unmarshal(requestOverview(mux, afterHeight).Body.Bytes(), &actual))
 		require.Len(t, actual.Blocks, expectedCount)
 	}
-	require.EqualValues(t, nodeinfo.RecentBlockCount, node.headerReadCount.Load())
+	require.EqualValues(t, minPlottedBlockCount, node.headerReadCount.Load())
 	require.Equal(t, http.StatusBadRequest, requestOverview(mux, "-1").Code)
+}
+
+func TestShortBlocksCoverFiveMinutes(t *testing.T) {
+	node, mux := newFakeNode(t), http.NewServeMux()
+	node.system.Parameters.BlockIntervalMs = 200
+	Register(mux, mux, node.newConfig())
+	var actual overview
+	require.NoError(t, json.Unmarshal(requestOverview(mux, 0).Body.Bytes(), &actual))
+	require.Len(t, actual.Blocks, 1500)
 }
 
 func TestDashboardOf150ValidatorsWithAToken(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
@@ -21,6 +22,8 @@ var ErrNoTransactions = errors.New("no transaction was compared")
 type ReplayOptions struct {
 	// MinBlockCount blocks are always compared.
 	MinBlockCount int
+	// MinDuration is the least block time from the parent of the first block to the last, from protocol version 6.
+	MinDuration time.Duration
 	// AllowsEmptyBlocks passes a replay without a transaction. Otherwise the replay
 	// continues until it finds one, for up to extraBlockFactor times MinBlockCount blocks.
 	AllowsEmptyBlocks bool
@@ -81,7 +84,8 @@ type ReplaySummary struct {
 // commit while it works on one, so it never holds old state.
 func ReplayBlocks(ctx context.Context, source Source, registry *rules.Registry, genesis protocol.Hash, options ReplayOptions) (*ReplaySummary, error) {
 	summary := &ReplaySummary{}
-	for ; options.needsBlock(summary); summary.BlockCount++ {
+	var lastTimeMs, endTimeMs uint64
+	for ; options.needsBlock(summary) || lastTimeMs < endTimeMs; summary.BlockCount++ {
 		committed, err := source.PinNextBlock(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("wait for the next block: %w", err)
@@ -99,7 +103,11 @@ func ReplayBlocks(ctx context.Context, source Source, registry *rules.Registry, 
 		}
 		if summary.BlockCount == 0 {
 			summary.FirstHeight = header.Height
+			if header.Version >= rules.FirstBlockTimeVersion {
+				endTimeMs = committed.Parent.TimeMs + uint64(options.MinDuration.Milliseconds())
+			}
 		}
+		lastTimeMs = header.TimeMs
 		summary.LastHeight, summary.ActiveVersion = header.Height, system.Version
 		summary.TransactionCount += int(header.TransactionCount)
 	}

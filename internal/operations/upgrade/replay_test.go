@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"nerova.example/ledger/internal/ledger/conformance"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/rules/rulestest"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
@@ -119,6 +121,16 @@ func TestReplayRequiresATransaction(t *testing.T) {
 	summary, err = replayAfterEmptyBlocks(12, ReplayOptions{MinBlockCount: 2, AllowsEmptyBlocks: true})
 	require.NoError(t, err)
 	require.Equal(t, []int{2, 0}, []int{summary.BlockCount, summary.TransactionCount})
+}
+
+func TestReplayCoversMinDurationFromVersion6(t *testing.T) {
+	chain, err := conformance.NewChain(rules.NewRegistry(release.ListDefinitions()...), rules.FirstBlockTimeVersion, []uint64{1}, 200)
+	require.NoError(t, err)
+	source, startMs := &chainSource{Chain: chain}, chain.Header.TimeMs
+	summary, err := ReplayBlocks(t.Context(), source, source.Registry, source.System.Genesis, ReplayOptions{MinBlockCount: 1, MinDuration: 5 * time.Second})
+	require.NoError(t, err)
+	require.Greater(t, summary.BlockCount, 1)
+	require.EqualValues(t, 5000, chain.Header.TimeMs-startMs)
 }
 
 func TestReplayComparesTheScheduledVersion(t *testing.T) {

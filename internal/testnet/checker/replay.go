@@ -44,6 +44,9 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 }
 
 func (m *modelReplay) replayBlock(record *blocklog.Record) {
+	if err := m.governance.CheckConfirmation(&record.Header); err != nil {
+		m.summary.Violations.addf(KindEarlyActivation, "%v", err)
+	}
 	for index, transaction := range record.Transactions {
 		if isValidatorOperation(transaction) && !isPruneOrExpiry(transaction) {
 			if err := m.governance.ApplyResult(&record.Header, transaction, record.Results[index].Code); err != nil {

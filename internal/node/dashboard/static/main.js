@@ -11,7 +11,9 @@ import { renderUpgrade, renderValidators, toggleValidator } from "./validators.j
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_DATA_AGE_MS = 4000;
-const MAX_BLOCK_COUNT = 300;
+const MIN_BLOCK_COUNT = 300;
+const MAX_BLOCK_COUNT = 3000;
+const PLOTTED_DURATION_MS = 300_000;
 
 const state = { overview: null, blocks: [], evidence: [], updatedAtMs: 0, error: null, needsToken: false };
 
@@ -22,7 +24,8 @@ async function loadOverview() {
   if (overview.genesis !== state.overview?.genesis || overview.height < lastHeight) state.blocks = [];
   const added = overview.blocks ?? [];
   if (added.length > 0 && added[0].height !== lastHeight + 1) state.blocks = [];
-  state.blocks = [...state.blocks, ...added].slice(-MAX_BLOCK_COUNT);
+  const blocks = [...state.blocks, ...added].slice(-MAX_BLOCK_COUNT);
+  state.blocks = blocks.filter((block, index) => index >= blocks.length - MIN_BLOCK_COUNT || block.time_ms > blocks.at(-1).time_ms - PLOTTED_DURATION_MS);
   if (overview.evidence_count !== state.evidence.length) {
     state.evidence = overview.evidence_count === 0 ? [] : ((await fetchJSON("evidence").catch(() => null)) ?? []);
   }

@@ -32,6 +32,8 @@ type Governance struct {
 	proposalLifetimeMs uint64
 	regions            map[protocol.PublicKey]string
 	preferredRegions   []string
+	// notBefore is the last activation time that was enacted.
+	notBefore protocol.SetActivationTime
 }
 
 // NewGovernance returns the governance of ledger at genesis.

@@ -40,6 +40,16 @@ func (g *Governance) applyRegionAction(version protocol.Version, action protocol
 		if action.Version != version+1 {
 			return fmt.Errorf("version %d got an activation time under version %d", action.Version, version)
 		}
+		g.notBefore = action
+	}
+	return nil
+}
+
+// CheckConfirmation must precede the transactions of header's block. It returns
+// an error if that block confirms a version before the time that governance has set for it.
+func (g *Governance) CheckConfirmation(header *protocol.Header) error {
+	if header.NextVersion > header.Version && header.NextVersion == g.notBefore.Version && header.TimeMs <= g.notBefore.NotBeforeMs {
+		return fmt.Errorf("height %d confirms version %d at %d ms, expected a time after %d ms", header.Height, header.NextVersion, header.TimeMs, g.notBefore.NotBeforeMs)
 	}
 	return nil
 }

@@ -51,3 +51,12 @@ func TestModelHasTheRegionsOfTheRules(t *testing.T) {
 	}
 	t.Fatal("the vectors have no part on regions")
 }
+
+func TestModelRejectsAConfirmationBeforeTheActivationTime(t *testing.T) {
+	governance := NewGovernance(&Ledger{}, nil, protocol.Parameters{})
+	require.NoError(t, governance.enactActions(&protocol.Header{Version: 6}, []protocol.Action{protocol.SetActivationTime{Version: 7, NotBeforeMs: 5000}}))
+	require.NoError(t, governance.CheckConfirmation(&protocol.Header{Version: 6, NextVersion: 6, TimeMs: 4000}))
+	// The parent of the confirming block must have reached the time.
+	require.ErrorContains(t, governance.CheckConfirmation(&protocol.Header{Version: 6, NextVersion: 7, TimeMs: 5000}), "expected a time after 5000 ms")
+	require.NoError(t, governance.CheckConfirmation(&protocol.Header{Version: 6, NextVersion: 7, TimeMs: 5001}))
+}
