@@ -16,6 +16,18 @@ func (e *Exchange) BroadcastVote(now time.Duration, voteType protocol.VoteType, 
 	return e.RouteBroadcasts(now, e.sendVote(message, e.view.OtherKeys()))
 }
 
+// AnnouncePrevote sends message, the prevote of the next proposer, past this node's own two
+// collectors. If both are faulty they could hide it, and the others would await another proposer.
+func (e *Exchange) AnnouncePrevote(message wire.Message) effect.List {
+	vote, isVote := message.(wire.Vote)
+	if !e.relaysAll || !isVote {
+		return e.bypassCollectors(message)
+	}
+	var own outbox
+	own.addVote(vote.Vote, false)
+	return effect.SendTo(own.buildBundle(e.view.Height(), wire.BundleShare, nil), e.otherCollectorKeys...)
+}
+
 // sendVote omits the acknowledgements of message for the recipients that lack the capability.
 func (e *Exchange) sendVote(message wire.Message, recipients []protocol.PublicKey) (effects effect.List) {
 	vote, _ := message.(wire.Vote)

@@ -50,13 +50,13 @@ func (e *Exchange) advanceFallback(now time.Duration) (effects effect.List) {
 		// The other validators may have working collectors, and then send this node nothing.
 		effects = e.replaceCollectors(now)
 	}
-	effects = slices.Concat(effects, e.BypassCollectors(e.ownVotes[protocol.VotePrevote]), e.BypassCollectors(e.ownVotes[protocol.VotePrecommit]))
+	effects = slices.Concat(effects, e.bypassCollectors(e.ownVotes[protocol.VotePrevote]), e.bypassCollectors(e.ownVotes[protocol.VotePrecommit]))
 	e.hasFallenBack = true
 	return effects
 }
 
-// BypassCollectors sends message, an own vote or nil, to the validators of a smaller set that would get it only from collectors.
-func (e *Exchange) BypassCollectors(message wire.Message) effect.List {
+// bypassCollectors sends message, an own vote or nil, to the validators of a smaller set that would get it only from collectors.
+func (e *Exchange) bypassCollectors(message wire.Message) effect.List {
 	if e.relaysAll || e.collectors == nil || !e.isRelayed(message) {
 		return nil
 	}

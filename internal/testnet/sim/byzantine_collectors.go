@@ -45,30 +45,35 @@ func (p *plan) addCollectors(r random) {
 }
 
 // findRelayedBundle returns message if its sender acts as a collector. A proposer's own
-// proposal intents do not count, because without them its turn fails whatever the collectors do.
-func findRelayedBundle(message wire.Message) (bundle wire.Bundle, isRelayed bool) {
+// proposal intents and its announced prevote do not count, because without them its turn fails whatever the collectors do.
+func findRelayedBundle(p *process, message wire.Message) (bundle wire.Bundle, isRelayed bool) {
 	bundle, _ = message.(wire.Bundle)
+	if votes := slices.Collect(bundle.AllVotes); p.simulation.options.ForcesCollectors && bundle.Stage == wire.BundleShare && len(votes) == 1 && votes[0].Type == protocol.VotePrevote {
+		if index, _ := p.simulation.ledger.getValidators(bundle.Height).FindIndex(p.host.key.PublicKey()); index == int(votes[0].ValidatorIndex) {
+			return bundle, false
+		}
+	}
 	isProposalIntent := bundle.Stage == wire.BundleShare && len(bundle.Notices) == 1 && bundle.Notices[0].Statement.Type == wire.NoticeProposalIntent
 	return bundle, bundle.Stage >= wire.BundleShare && !isProposalIntent
 }
 
 func withholdBundles(stage wire.BundleStage) func(*process, wire.Message, []protocol.PublicKey) bool {
-	return func(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
-		bundle, isRelayed := findRelayedBundle(message)
+	return func(p *process, message wire.Message, _ []protocol.PublicKey) bool {
+		bundle, isRelayed := findRelayedBundle(p, message)
 		return isRelayed && bundle.Stage == stage
 	}
 }
 
 // withholdOwnBundle drops the sender's submitted statements and its proposal intents.
-func withholdOwnBundle(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
+func withholdOwnBundle(p *process, message wire.Message, _ []protocol.PublicKey) bool {
 	_, isBundle := message.(wire.Bundle)
-	_, isRelayed := findRelayedBundle(message)
+	_, isRelayed := findRelayedBundle(p, message)
 	return isBundle && !isRelayed
 }
 
 // censorBundle passes on only the statements of every other validator, and no certificate.
 func censorBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
-	bundle, isRelayed := findRelayedBundle(message)
+	bundle, isRelayed := findRelayedBundle(p, message)
 	if !isRelayed {
 		return false
 	}
@@ -91,7 +96,7 @@ func removeOddSigners[T codec.Encoder](groups []wire.Signed[T]) (remaining []wir
 // A subscriber also sends its true bundle.
 func forgeBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
-	bundle, isRelayed := findRelayedBundle(message)
+	bundle, isRelayed := findRelayedBundle(p, message)
 	if len(bundle.Votes) == 0 {
 		return false
 	}
