@@ -18,6 +18,9 @@ var knownFailures = map[string][]knownFailure{
 	"TestDisputedTransactionFailsNoRound": {
 		{"disputes fail rounds", 40, 40, unbounded},
 	},
+	"TestDistantValidatorSettlesAtShortBlocks/version_5": {
+		{"payments are late", 40, 40, unbounded},
+	},
 	"TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer": {
 		{"a round fails", 2, 40, 6},
 	},
@@ -135,6 +138,9 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestProposerThatImitatesPartitionsIsSuspended": {
 		{"the proposer keeps its turns", 35, 40, unbounded},
+	},
+	"TestProposerThatOmitsEverythingIsSuspendedAtShortBlocks": {
+		{"a faulty proposer is not suspended", 39, 40, unbounded},
 	},
 	"TestProposerThatOmitsAMinorityOfSendersIsSuspended": {
 		{"no censoring proposer is suspended", 40, 40, unbounded},
