@@ -68,7 +68,7 @@ It costs every empty leaderless block 330 ms, which the rounds with a proposer g
 - **Slow validators that become needed** still stop blocks for about 15 s. They are eight blocks behind and must execute those before any vote, so no deadline helps. The network would have to slow down for validators that it does not need yet.
 - **A proposer whose round trip grows by 0.9 s** can miss even its 900 ms on lanes, and is then suspended for the second failure. On one seed of 40, a proposer was reported for omissions five heights after a partition had failed its turn.
 - **A proposer that clients saturate at every turn** is still suspended, because it sends what a late faulty proposer sends.
-- The median resists a faulty third only with high probability, and not at all if it owns most of the preferred region. The budget and the reports of late blocks bound the damage.
+- The median resists a faulty third only with high probability, and not at all if it owns most of the preferred region. [The budget bounds the damage](faulty-preferred-region.md).
 - A faulty proposer that sends a proposal and withholds its parts costs the budget of round 0, about 1.7 s, until it is suspended.
 - The next proposal still waits for the local write of the parent, which the overlap of heights is to remove.
 - The reporter's `warmUpHeights` and `minFailureDistance`, and `lateDeliveryWindow`, count heights but mean time.

@@ -47,7 +47,8 @@ Eight requests for each round trip were the limit. The window now grows with the
 | Pruning budget, timelines, statement tables, the index of IDs | Bounded in bytes or entries | None |
 | 4,096 blocks in a file | Four times as many files | None: release 5 must read them |
 | `sync.min_snapshot_gap` | 83 minutes, but a snapshot must still be twice as fast | None |
-| The dashboard's 300 blocks; the blocks that `upgrade check` replays | They cover a tenth of the time | None |
+| The dashboard's 300 blocks; the ten that `upgrade check` replays | They cover a tenth of the time | Also five minutes; also 10 s |
+| A lagging validator's pause of its offer, 30 heights | 6 to 8 s across regions | None: each height measures the lag again, and a longer pause would keep a preferred region from its turns after an outage |
 
 ## Wrong guesses
 
@@ -56,8 +57,7 @@ Eight requests for each round trip were the limit. The window now grows with the
 
 ## Open
 
-- A lagging validator's pause of its offer (30 heights) is only 3 s at 100 ms.
-- The simulator's fleet faults and Byzantine turns predict proposers without regions.
+- The simulator's fleet faults and early outlines predict proposers without regions.
 - The vectors cover the conversion of parameters, proposals, suspensions and reports. A pending schedule has only a unit test.
-- The checker's model follows regions and the activation delay, but not closed proposals, suspensions or the activation time.
+- The checker's model follows regions, the activation delay and the activation time, but not closed proposals or suspensions.
 - The share of votes has not been compared with and without vote relays.

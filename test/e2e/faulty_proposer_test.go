@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
 func TestFaultyProposerLosesItsTurns(t *testing.T) {
@@ -39,4 +40,18 @@ func TestFaultyProposerLosesItsTurns(t *testing.T) {
 			require.GreaterOrEqual(t, longestGap, uint64(quietHeightCount))
 		})
 	}
+}
+
+// Validators 0 and 4 are the first preferred region. They omit the reports against them too.
+func TestStandbyCommitsWhatThePreferredRegionOmits(t *testing.T) {
+	t.Parallel()
+	plan := newByzantineScenario(7, latestRelease, map[int]string{0: faultEmptyTurn, 4: faultEmptyTurn})
+	plan.Regions = []string{"east", "west", "north", "south"}
+	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(plan.Validators, waitTimeout.Milliseconds(), 100)))
+	run.waitForLogEntries(1, "the preferred proposers omit transactions", 1)
+	run.waitForBlocks(20)
+	run.requirePromises()
+	require.True(t, slices.ContainsFunc(run.readHeaders(1), func(certified protocol.CertifiedHeader) bool {
+		return certified.Certificate.Round == 1 && certified.Header.TransactionCount > 0
+	}))
 }
