@@ -68,6 +68,7 @@ That is about 31 ms for a height instead of 155, heartbeats included. A shorter 
 ## What went wrong
 
 - **A proposal intent counted as its sender's vote**, as in a large set, so that faulty collectors could not hide a proposer. A validator that had missed its vote then sent an intent, and later judged itself absent while the others waited for it. The next proposer now sends its prevote directly instead. Large sets keep the old rule up to version 5, and their next proposer sends its prevote to every collector: without that, two faulty ones failed a round of version 6 on six of eight seeds.
+- **A large set waited for a quorum of complaints without limit.** Validators that had restarted chose other collectors than the rest, no node saw that quorum, and one of 260 random schedules halted. At the end of a round's budget, a large set now times out without it.
 - **Ignoring the sender of an invalid bundle** also hid its own votes, and failed its turns. It may now pass on its own statements.
 - **An exact quorum probed every validator**, because a heartbeat's acknowledgement is up to 1.1 s older than a prevote's. The probe now comes 500 ms later.
 

@@ -79,10 +79,10 @@ func (p *Pacemaker) HandleOwnDispute(blockHash protocol.Hash, progress BlockProg
 	return nil
 }
 
-// mayLackComplaints reports whether missing links can explain why no quorum has complained here. Complaints are
-// unsigned, so no third validator can repair their loss, whereas a timeout travels like any vote.
+// mayLackComplaints reports whether missing links, or validators that disagree on the collectors, can explain why no
+// quorum has complained here. No third validator can repair the loss of a complaint, whereas a timeout travels like any vote.
 func (p *Pacemaker) mayLackComplaints(round uint32) bool {
-	return p.hasAnyTimedOut(round) || !p.current.IsQuorum(func(index int) bool { return p.current.At(index).IsConnected() })
+	return p.hasAnyTimedOut(round) || p.current.HasCollectors() || !p.current.IsQuorum(func(index int) bool { return p.current.At(index).IsConnected() })
 }
 
 func (p *Pacemaker) hasAnyTimedOut(round uint32) bool {

@@ -110,3 +110,23 @@ func TestIntervalChangesSwitchCollectorsUnderLoad(t *testing.T) {
 		require.Zero(t, load.findLastExcess(2*time.Second), "a payment is late")
 	})
 }
+
+// A restarted validator chooses the collectors of its first height before it has any session, so the others may
+// submit to validators that do not collect. Complaints, unlike votes, cannot be fetched from a third validator.
+func TestLargeSetCommitsAlthoughNoCollectorPassesOnComplaints(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 7, func(p *plan) {
+			p.genesisVersion, p.targetVersion, p.isScripted = release.Number, release.Number, true
+			p.regions = regionPlan{byKey: []int{0, 2}, isRecorded: true}
+		})
+		s.options.ForcesCollectors = true
+		s.runTicksUntil(relayWarmUp)
+		for height := s.ledger.header.Height; s.ledger.header.Height == height; {
+			s.runTick()
+		}
+		s.runTicksUntil(s.now + 400*time.Millisecond)
+		pauseProcess(s, s.listNextProposers()[0], time.Hour)
+		s.dropsMessage = func(_, _ *host, message wire.Message) bool { return message.Kind() == wire.KindBundle }
+		require.LessOrEqual(t, measureLongestGap(s, s.now+2*maxBlockGap), maxBlockGap)
+	})
+}
