@@ -55,7 +55,7 @@ func TestStandbyDisplacesNoNodeThatSignsWithItsOwnKey(t *testing.T) {
 	requireNoEvidence(t, members)
 }
 
-func TestPairThatRestartsWithoutItsSignerFollowsTheChain(t *testing.T) {
+func TestPairFollowsWithoutItsSignerAndYieldsAfterItsRevocation(t *testing.T) {
 	t.Parallel()
 	network, members := foundConsortium(t, 4, latestRelease)
 	primary, standby := members[0], network.createMember("standby", members[0].Operator)
@@ -79,5 +79,12 @@ func TestPairThatRestartsWithoutItsSignerFollowsTheChain(t *testing.T) {
 	}
 	o.startSigner()
 	require.Zero(t, o.waitForVotes(o.home).FenceHeight)
+
+	// The operator moves back, and forgets the second node, which has taken over.
+	primary.stop()
+	waitUntilCurrent("voting", standby)
+	o.runScript(0, `nerova signer disconnect --home "$NODE" --key "$SIGNER/node.key" && sed -i '/^partner_address/d' "$NODE/config.toml"`)
+	primary.start(latestRelease)
+	require.Zero(t, o.waitForVotes(primary.home).FenceHeight)
 	requireNoEvidence(t, members)
 }

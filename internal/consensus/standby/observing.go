@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"errors"
 	"time"
 
 	"nerova.example/ledger/internal/network/transport"
@@ -20,9 +21,9 @@ var observingState = signer.State{HasRecord: true, Record: signer.Record{FenceHe
 func (s *Supervisor) selectUpstream() {
 	now, isObserving := s.host.Now(), s.role.isObserving
 	switch {
-	case s.role.isActive() || s.pollErr == nil || s.drainAt != 0:
-		isObserving = isObserving && s.pollErr != nil
-	case now < s.published.CurrentUntil || s.current.isHalted():
+	case s.role.isActive() || !errors.Is(s.pollErr, signer.ErrUnavailable):
+		isObserving = false
+	case now < s.published.CurrentUntil || s.current.isHalted() || s.drainAt != 0:
 	case !s.isPartnerConnected():
 		isObserving = true
 	case !s.config.IsFirst:

@@ -116,6 +116,10 @@ func (s *Supervisor) handlePollError(err error) {
 		s.logger.Error("cannot reach the signer", "error", err)
 	}
 	s.pollErr, s.holderSilence = err, 0
+	// Only a revoked signer refuses a poll. The node that has taken its record back needs this node's sessions.
+	if !errors.Is(err, signer.ErrUnavailable) {
+		s.becomeStandby(err.Error())
+	}
 }
 
 // handlePollReply takes the knownBallots from the start of the poll as earlierBallots.

@@ -44,8 +44,8 @@ func postAdministration(ctx context.Context, home, path string, arguments url.Va
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("the node in %s does not serve %s now; it may be loading a snapshot, or run a release before 4, "+
-			"which needs the commands of release 5.1 until it is upgraded", home, path)
+		return nil, fmt.Errorf("the node in %s does not serve %s now; it may be loading a snapshot, or run an earlier release that lacks this request. "+
+			"A release before 4 needs the commands of release 5.1 until it is upgraded", home, path)
 	}
 	body, err := io.ReadAll(response.Body)
 	return nil, errors.Join(errors.New(strings.TrimSpace(string(body))), err)

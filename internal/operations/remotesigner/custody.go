@@ -59,7 +59,7 @@ func (c *custody) runUnlessRevoked(use func() error) error {
 }
 
 func (c *custody) newRevokedError() error {
-	return fmt.Errorf("node %q has revoked the signer with 'nerova signer disconnect'", c.revocation.Node)
+	return fmt.Errorf("%w: node %q has revoked the signer with 'nerova signer disconnect'", ErrRefused, c.revocation.Node)
 }
 
 // revokeSigner returns the record to one node, as often as that asks, until it reports that it has stored it.
@@ -70,7 +70,7 @@ func (c *custody) revokeSigner(node Node, isRecordStored bool) (exported []byte,
 		// It applies at once, because a write that fails may still have reached the disk.
 		c.revocation = &revocation{Node: node.Name, Record: c.signer.ExportRecord()}
 	} else if c.revocation.Node != node.Name {
-		return nil, wrapRefusal(c.newRevokedError())
+		return nil, c.newRevokedError()
 	}
 	if isRecordStored {
 		c.revocation.Record = nil

@@ -313,13 +313,21 @@ func injectPairFault(s *simulation, r random, shared *pair) {
 	faults[index]()
 }
 
-// An image of a running machine holds the signer's nonce and epoch too.
+// An image of a running machine holds the signer's nonce and epoch too. The restore follows a prevote, so that the
+// precommit often reaches the signer before the next poll. A ballot of a later height would make the record intact again.
 func TestSignerThatReturnsToAnImageOfItsMemoryIsFenced(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
 		s := newPairScenario(t, 1, nil)
 		shared := s.hosts[0].pair
 		backup, saved := shared.disk.CloneImage(), shared.service.GetState()
 		runPairs(t, s, 5*time.Second)
+		hasOnlyPrevoted := func() bool {
+			last := shared.service.GetState().GetLastBallot()
+			return last.Type == protocol.VotePrevote && shared.findActiveHost().process.votedHeight == last.Height
+		}
+		for deadline := s.now + 10*time.Second; !hasOnlyPrevoted(); s.runUntil(s.now + time.Millisecond/4) {
+			require.Less(t, s.now, deadline)
+		}
 		signedHeight := shared.signedHeight
 		s.restoreSigner(shared, backup, wholeImage)
 		shared.openService(s, (saved.Nonce-1)<<1)
@@ -350,6 +358,25 @@ func TestRestartedStandbyAnswersOnlyFromAProofAfterItsStart(t *testing.T) {
 			}
 		}
 		runPairs(t, s, 10*time.Second)
+		requireHealthyPair(t, s, shared)
+	})
+}
+
+// Neither node outlives the signer's disk, so only the peers' handshake replies show the restore.
+func TestSignerIsFencedAfterARestoreOfItsWholeDiskWhileBothNodesRestart(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newPairScenario(t, 1, nil)
+		shared, r := s.hosts[0].pair, s.getStream("fault_time")
+		backup := shared.disk.CloneImage()
+		schedulePayments(s, 10*time.Second)
+		runPairs(t, s, r.drawDuration(2*time.Second, 5*time.Second))
+		signedHeight := shared.signedHeight
+		for _, target := range shared.hosts {
+			s.killHost(target, r.drawDuration(0, time.Second))
+		}
+		s.restoreSigner(shared, backup, wholeImage)
+		runPairs(t, s, 15*time.Second)
+		require.GreaterOrEqual(t, shared.service.GetState().FenceHeight, signedHeight)
 		requireHealthyPair(t, s, shared)
 	})
 }
