@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/bits"
-	"regexp"
+	"strconv"
 	"strings"
 
 	"nerova.example/ledger/protocol/codec"
@@ -14,8 +14,6 @@ import (
 
 // AmountSize is the length of an encoded Amount in bytes.
 const AmountSize = 16
-
-var decimalPattern = regexp.MustCompile(`^([0-9]{1,64})(?:\.([0-9]{1,64}))?$`)
 
 // Amount is an unsigned 128-bit count of an asset's smallest unit. Its text
 // form is decimal.
@@ -38,19 +36,29 @@ func ParseAmount(text string) (Amount, error) { return ParseDecimal(text, 0) }
 // ParseDecimal parses a number such as "12.50" of an asset with scale decimal
 // places. It never rounds, and rejects signs, exponents and group separators.
 func ParseDecimal(text string, scale uint8) (Amount, error) {
-	match := decimalPattern.FindStringSubmatch(strings.TrimSpace(text))
-	if match == nil {
+	trimmed := strings.TrimSpace(text)
+	integer, fraction, hasPoint := strings.Cut(trimmed, ".")
+	if !isDigitRun(integer) || hasPoint && !isDigitRun(fraction) {
 		return Amount{}, fmt.Errorf("amount %.80q is not digits with an optional decimal point", text)
 	}
-	integer, fraction := match[1], match[2]
 	if len(fraction) > int(scale) {
-		return Amount{}, fmt.Errorf("amount %q has %d decimal places, maximum is %d", match[0], len(fraction), scale)
+		return Amount{}, fmt.Errorf("amount %q has %d decimal places, maximum is %d", trimmed, len(fraction), scale)
 	}
-	value, _ := new(big.Int).SetString(integer+fraction+strings.Repeat("0", int(scale)-len(fraction)), 10)
+	digits := integer + fraction + strings.Repeat("0", int(scale)-len(fraction))
+	if small, err := strconv.ParseUint(digits, 10, 64); err == nil {
+		return NewAmount(small), nil
+	}
+	value, _ := new(big.Int).SetString(digits, 10)
 	if value.BitLen() > 8*AmountSize {
-		return Amount{}, fmt.Errorf("amount %q exceeds 128 bits", match[0])
+		return Amount{}, fmt.Errorf("amount %q exceeds 128 bits", trimmed)
 	}
 	return NewAmountFromBytes([AmountSize]byte(value.FillBytes(make([]byte, AmountSize)))), nil
+}
+
+// isDigitRun avoids a regular expression, because a file has a million amounts.
+func isDigitRun(text string) bool {
+	const maxDigitCount = 64
+	return text != "" && len(text) <= maxDigitCount && strings.Trim(text, "0123456789") == ""
 }
 
 // Add returns the sum modulo 2^128, and false if it overflowed.
