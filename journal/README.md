@@ -9,6 +9,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [faulty-preferred-region](faulty-preferred-region.md): censorship and a stretched timeout by the proposers of one region, and what bounds both.
 - [regions](regions.md): regions and the standby in the election, delays in block time, and what else counted blocks.
 - [shared-signature-batches](shared-signature-batches.md): single requests verified together, and what they still cost.
+- [payment-id-speed](payment-id-speed.md): payments with IDs beside plain transfers on lanes, and what stands between them.
 - [client-usage](client-usage.md): a budget for failing transactions that lets valid payments pass.
 - [remote-signer](remote-signer.md): the lock, epochs and typed requests of a signer in another process, and how its record moves.
 - [standby](standby.md): a replica for each role, parked sessions, and what a replaced node may still say.

@@ -43,3 +43,16 @@ The run now needs about 185 s of CPU time: 53 s in the command, of which signing
 `TestEveryOrderOfCommandsPaysAnIDOnce` pays each ID with two of the releases 4, 5.0, 5.1 and 6, before activation, before the migration and after it, also with a killed first client and with a corrected reference. It omits the orders in which the second client pays with a keyed format on an unmigrated account and cannot know of the first payment: release 4 after release 5.0 or after a killed client, and a correction in which release 4 takes part. Those remain known issues until the account migrates.
 
 The reproducer of double payments runs release 4 on a new network, where version 6 now fails its first payment with `result_19`. `TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation` and `TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled` run its cases on an upgraded one.
+
+## Numeric IDs
+
+The 46 s through one node had nothing to do with TLS. That benchmark's IDs are row numbers, and every ID that starts with a digit went through the patterns for dates, which took 14 s for a million. A plain integer, and an ID whose first word is no month, now skips them. The same commit collects the rows in parts, which saves 1.3 s of copying in a profile.
+
+Three alternating runs on a virtual machine without AVX-512, with lanes, and each network on 11 cores of its own:
+
+| File | Before, s | After, s |
+|---|---|---|
+| Row numbers as IDs, through one node with TLS | 53.7; 46.5; 50.9 | 30.3; 30.4; 31.4 |
+| IDs with a prefix, through four nodes | 36.2; 28.0; 30.3 | 32.9; 31.6; 30.5 |
+
+The second file does not take the changed path. The two networks ran at the same time, and overlapped for longer after the change. **Both miss the target of 30 s by up to 3 s.** Afterwards, parsing an amount fell from 1.3 to 0.15 µs, which should save about a second; the file was not timed again. About 7 s still pass on one or two cores before the first row is sent.

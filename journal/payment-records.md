@@ -64,7 +64,7 @@ The longest block gap was 1,017 ms with pruning and 1,013 ms without. Four backu
 
 Admission reads only the keys of the plain operation, and takes the record for new. That lowered its share of a validator's profile from 10% to 6%.
 
-On four validators, IDs reach about half of the plain rate. The aim was at least 60%, and 80% as a goal, so it is missed. [The manual](../docs/performance.md#payment-ids) has the three pairs of runs. Before the changes above, one run, which another benchmark disturbed, reached 39,000 a second and missed a p99 of 2 s at 40,000. A network that began below version 6 also reads the key of release 4, and was not measured on validators.
+On four validators, IDs reach about half of the plain rate. The aim was at least 60%, and 80% as a goal, so it is missed. The validators and the load shared 11 cores, and three pairs of runs reached 50,800, 38,900 and 47,700 payments a second against 89,200, 78,100 and 98,500 plain transfers. [A later entry](payment-id-speed.md) separates them. Before the changes above, one run, which another benchmark disturbed, reached 39,000 a second and missed a p99 of 2 s at 40,000. A network that began below version 6 also reads the key of release 4, and was not measured on validators.
 
 What remains is the insertion. A plain transfer changes a few bytes, which its branch keeps as a delta, and skewed traffic touches the same leaves. A record adds 67 bytes to a random leaf, which moves and rehashes the rest of that leaf, and soon exceeds the branch's room for deltas, so the leaf is copied on the heap and written. Patching, walking and the garbage collector are about 40% of a validator's profile under IDs.
 
