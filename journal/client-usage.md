@@ -19,6 +19,7 @@
 ## Details
 
 - Admission omits the payment record, so the repetition of a payment that emptied its account looks like an overdraft. An expected failure is therefore executed again with all its keys.
+- We once compared the prediction with an execution of each transaction of the conformance scenarios alone. 5,619 agreed, 89 were expected to succeed and failed for their record, key or migration, and two failed with another code. None was expected to fail and succeeded.
 - The Go SDK treated `overloaded` as a property of the node, and held back all its transactions for the delay. A frozen customer would have delayed the bank's other payments, so the refusal now says that it concerns one transaction. Clients of releases 4 and 5 still pause for that second.
 - `already_paid` and similar results have a burst of their own, because an outbox repeats every pending payment after a crash.
 
