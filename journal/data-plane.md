@@ -57,6 +57,17 @@ In the slow half, two proposals left 540 and 780 ms after their cutoffs instead 
 
 The remaining 100 ms are the last signature checks, the running part of the early execution, the remainder and the hashes of the header. I did not measure them apart on the fleet.
 
+Ten processes on one machine of 32 cores without AVX-512 then ran both builds alternately, with the fleet's round trips and `--steps 30000:6s,60000:10s,120000:10s`. Other tenants took much CPU time from the first run of `c0ae0a76`. The other runs had no slow half, so they neither confirm nor refute the cause.
+
+| | `c0ae0a76` | `e13eba9e` |
+|---|---|---|
+| p99 at 60,000 tx/s, s | 4.28 with refusals; 1.56; 1.57 | 1.48; 1.54; 1.49 |
+| Median time from the cutoff to the proposal, ms | 167; 128; 133 | 118; 119; 106 |
+| Goodput at 120,000 offered | 46,400; 76,900; 81,900 | 76,900; 83,600; 91,100 |
+| Accepted p99 in those first 10 s of overload, s | 3.5; 4.4; 4.1 | 3.9; 4.9; **5.5** |
+
+The later build admits more in the first 2 s of a backlog, which may explain the last row.
+
 ## What remains
 
 `go test ./internal/testnet/sim -lanes` runs the scenarios of earlier versions on lanes. Apart from those that inspect segments, these failed:
