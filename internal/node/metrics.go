@@ -112,6 +112,9 @@ func (m *metrics) registerBatches() {
 	}
 	m.registerCounter("nerova_lane_resent_transactions_total", "Admitted transactions that went to a lane once more.", nil, s.ResentTransactions.Load)
 	m.registerGauge("nerova_lane_backlog_transactions", "Admitted transactions that are in no batch yet, weighted by cost.", nil, s.BacklogUnits.Load)
+	m.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "nerova_lane_queueing_seconds", Help: "Median time for which batches were queued on their way to this node, at the last commit."},
+		func() float64 { return time.Duration(s.Queueing.Load()).Seconds() }))
 	m.registerGauge("nerova_lane_stored_bytes", "Size of the transactions in the batches that the node held at the last commit.", nil, s.StoredBytes.Load)
 }
 

@@ -41,12 +41,12 @@ func (b *backlog) removeEntry(left *entry) {
 	}
 }
 
-// getWait ignores the transactions that an owner has failed, whose wait is no sign of overload.
 func (b *backlog) recordEchoes(now time.Duration, units int) {
 	b.drained.add(now, drainPeriod, units)
 	b.recentlyDrained.add(now, creditPeriod, units)
 }
 
+// getWait ignores the transactions that an owner has failed, whose wait is no sign of overload.
 func (b *backlog) getWait(now time.Duration) time.Duration {
 	for len(b.entries) > 0 && (b.entries[0].wasEchoed || b.entries[0].failureCount > 0) {
 		b.entries[0], b.entries = nil, b.entries[1:]

@@ -86,11 +86,15 @@ func TestQueueingDelaysRequestsAndLowersTheAssumedRate(t *testing.T) {
 	}
 	require.Equal(t, 140*time.Millisecond-testRoundTrip, receiver.store.queueing)
 	require.Equal(t, 800*time.Millisecond, receiver.GetStatus().RepairDelay)
-	receiver.FinishHeight(n.now+time.Second, Commit{TimeMs: 1000})
-	require.InDelta(t, testMinRate/maxFloorDivisor, receiver.store.window.sendRate, 1)
-	receiver.FinishHeight(n.now+transitTimeout+time.Second, Commit{TimeMs: 2000})
+	for timeMs := range uint64(2) {
+		receiver.FinishHeight(n.now+time.Second, Commit{TimeMs: 1 + 1000*timeMs})
+		receiver.store.window.recordQueueing(receiver.store.queueing)
+	}
+	receiver.store.window.wasCongested = false
+	require.InDelta(t, testMinRate*(1-floorDecay), receiver.store.window.sendRate, 1)
+	receiver.FinishHeight(n.now+transitTimeout+time.Second, Commit{TimeMs: 2001})
 	require.Equal(t, minRepairDelay, receiver.GetStatus().RepairDelay)
-	require.Greater(t, receiver.store.window.sendRate, float64(testMinRate/maxFloorDivisor))
+	require.Greater(t, receiver.store.window.sendRate, testMinRate*(1-floorDecay))
 }
 
 func TestOriginLeavesSilentOwner(t *testing.T) {

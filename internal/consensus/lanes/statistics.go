@@ -13,6 +13,8 @@ type Statistics struct {
 	FaultyOwners, AbandonedOwners atomic.Uint64
 	// BacklogUnits is what this node has admitted and no batch has held yet.
 	BacklogUnits atomic.Int64
+	// Queueing is the median time for which batches are queued on their way to this node, in nanoseconds.
+	Queueing atomic.Int64
 	// StoredBytes is the size of the transactions in all batches that were stored at the last commit.
 	StoredBytes atomic.Int64
 }

@@ -173,6 +173,7 @@ func (s *store) relayBatch(layout *Layout, held *heldBatch, priority sendqueue.P
 
 func (s *store) finishHeight(now time.Duration, block Commit) {
 	s.commitCount, s.queueing = s.commitCount+1, s.measureQueueing(now)
+	s.window.deadRegionCount = s.countDeadRegions()
 	for _, named := range block.Ranges {
 		if held := s.openLane(named.Lane); held != nil {
 			s.settleRange(now, held, named)
@@ -186,9 +187,23 @@ func (s *store) finishHeight(now time.Duration, block Commit) {
 	for _, held := range s.lanes {
 		storedSize += held.dropExpired(s.commitCount)
 	}
+	s.config.Statistics.Queueing.Store(int64(s.queueing))
 	s.config.Statistics.StoredBytes.Store(int64(storedSize))
 	s.dropLanes(func(held *lane) bool { return !held.isAdmitted && len(held.byHash) == 0 })
 	maps.DeleteFunc(s.proposerUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
+}
+
+func (s *store) countDeadRegions() (count int) {
+	layout := s.layouts[0]
+	isLive := func(index uint16) bool {
+		return layout.getKey(index) == s.self || s.config.Peers.IsLive(layout.getKey(index))
+	}
+	for _, region := range layout.regions {
+		if !slices.ContainsFunc(region.owners, isLive) {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *store) settleRange(now time.Duration, held *lane, named wire.Range) {

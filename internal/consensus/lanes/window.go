@@ -14,10 +14,13 @@ const (
 	// On long paths, a batch needs slackRoundTrips from its owner to its commit, besides the wait for a cutoff.
 	slackRoundTrips = 3
 	maxWindowSlack  = 3 * time.Second
+	// A shorter interval counts as minHeightDuration, which heights take while a third of the validators is down or returns.
+	minHeightDuration = time.Second
 	// While batches are queued, owners assume no more than the committed rate, but at least minRate over maxFloorDivisor.
-	// Without queueing, that floor grows by floorGrowth a second.
+	// That floor falls by floorDecay a second, and without queueing grows by floorGrowth.
 	maxFloorDivisor = 5
 	floorGrowth     = 0.25
+	floorDecay      = 0.4
 	// ratePeriodMs is the least block time over which the committed rate is measured.
 	ratePeriodMs = 2000
 	// maxMessageUnits bounds a batch or a forward. It holds the largest transaction beside maxBatchUnits.
@@ -47,6 +50,8 @@ type window struct {
 	// sendRate is the committed rate, and at least floor. wasCongested means that batches have been queued since the last block.
 	sendRate, floor float64
 	wasCongested    bool
+	// deadRegionCount regions have no live owner, so the others share their part.
+	deadRegionCount int
 }
 
 func newWindow(minRate float64) window {
@@ -68,13 +73,14 @@ func (w *window) recordBlock(timeMs uint64, units int) {
 		unitSum += block.units
 	}
 	committedRate := 1000 * float64(unitSum) / float64(max(ratePeriodMs, timeMs-w.blocks[0].timeMs))
+	elapsedSeconds := float64(min(elapsedMs, 1000)) / 1000
 	if w.wasCongested {
-		w.floor = max(min(w.floor, committedRate), w.minRate/maxFloorDivisor)
+		w.floor = max(min(w.floor, committedRate), w.floor*(1-floorDecay*elapsedSeconds), w.minRate/maxFloorDivisor)
 	} else {
-		w.floor = min(w.floor*(1+floorGrowth*float64(min(elapsedMs, 1000))/1000), w.minRate)
+		w.floor = min(w.floor*(1+floorGrowth*elapsedSeconds), w.minRate)
 	}
 	w.rate, w.sendRate, w.wasCongested = max(w.minRate, committedRate), max(w.floor, committedRate), false
-	w.peakRate = max(w.rate, w.peakRate*(1-float64(min(elapsedMs, 1000))/4000))
+	w.peakRate = max(w.rate, w.peakRate*(1-elapsedSeconds/4))
 }
 
 func (w *window) recordQueueing(delay time.Duration) {
@@ -82,7 +88,12 @@ func (w *window) recordQueueing(delay time.Duration) {
 }
 
 func (w *window) getDuration() time.Duration {
-	return w.blockInterval + min(max(windowSlack, slackRoundTrips*w.roundTrip), maxWindowSlack)
+	return max(w.blockInterval, minHeightDuration) + min(max(windowSlack, slackRoundTrips*w.roundTrip), maxWindowSlack)
+}
+
+// countLanes returns at least two thirds of the regions, because the receive limit allows for no more.
+func (w *window) countLanes(layout *Layout) int {
+	return max(len(layout.regions)-w.deadRegionCount, (2*len(layout.regions)+2)/3)
 }
 
 // getHeadTimeMs returns zero before the first commit.
@@ -96,19 +107,19 @@ func (w *window) getHeadTimeMs() uint64 {
 // getLaneRate returns one lane's share of the committed rate times boost, in units a second. At pacingGain times that, no
 // window fills before the cutoff, so an origin's flood cannot keep the later transactions of the others out of a block.
 func (w *window) getLaneRate(layout *Layout, boost float64) float64 {
-	return min(boost*w.sendRate, float64(w.blockLimit)/w.blockInterval.Seconds()/pacingGain) / float64(len(layout.regions))
+	return min(boost*w.sendRate, float64(w.blockLimit)/w.blockInterval.Seconds()/pacingGain) / float64(w.countLanes(layout))
 }
 
 // getSendLimit returns the unsettled units from which on an owner with boost cuts no batch. All lanes together
 // hold little more than a block can take, so that a batch commits soon and the excess waits at the origins.
 func (w *window) getSendLimit(layout *Layout, boost float64) int {
-	return max(minBatchUnits, int(min(boost*w.sendRate*w.getDuration().Seconds(), 1.75*float64(w.blockLimit)))/len(layout.regions))
+	return max(minBatchUnits, int(min(boost*w.sendRate*w.getDuration().Seconds(), 1.75*float64(w.blockLimit)))/w.countLanes(layout))
 }
 
 // getReceiveLimit returns the unsettled units that a validator stores for an owner. It exceeds
 // any getSendLimit, because the owner may have committed a block more or fewer.
 func (w *window) getReceiveLimit(layout *Layout) int {
-	return int((maxBoost+1)*w.peakRate*w.getDuration().Seconds())/len(layout.regions) + maxMessageUnits
+	return int((1.5*maxBoost+0.5)*w.peakRate*w.getDuration().Seconds())/len(layout.regions) + maxMessageUnits
 }
 
 func (w *window) getBatchUnits() int {
