@@ -35,6 +35,8 @@ type Plane struct {
 	// current and next are those of Current and Next.
 	current, next *heightState
 	dissemination.Height
+	// activeAt is the time of the last message or step.
+	activeAt time.Duration
 	// suspended holds the validator indexes of the suspended proposers.
 	suspended []int
 }
@@ -170,6 +172,7 @@ func (p *Plane) IsEarly(message wire.Message) bool {
 
 // HandleMessage implements dissemination.DataPlane.
 func (p *Plane) HandleMessage(now time.Duration, sender *peers.Peer, message wire.Message) effect.List {
+	p.detectPause(now)
 	switch message := message.(type) {
 	case wire.Prefix:
 		return p.handlePrefix(now, sender, message)

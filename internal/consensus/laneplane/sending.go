@@ -14,6 +14,8 @@ import (
 const (
 	// hopMargin covers the work and the short link from an origin to its owner, or from the owner through a relay to the proposer.
 	hopMargin = 6 * time.Millisecond
+	// A replica advances every 200 ms, so minPause without a call means that its process was stopped.
+	minPause = time.Second
 	// A block is late once lateBlockDelay has passed since its cutoff without an outline or a proposal.
 	lateBlockDelay = 400 * time.Millisecond
 	// Below maxSparseRate units a second, a batch of each lanes.FlushInterval is less than half full.
@@ -30,11 +32,19 @@ type sender struct {
 
 // AdvanceSending implements dissemination.DataPlane.
 func (p *Plane) AdvanceSending(now time.Duration, conditions dissemination.SendingConditions) (effects effect.List) {
+	p.detectPause(now)
 	if p.Current.IsValidator() {
 		deadline := p.announceProposers(now, conditions.Cutoffs)
 		effects = append(p.flushPool(now, deadline-hopMargin), p.reportTips(now, conditions)...)
 	}
 	return append(effects, p.core.Advance(now)...)
+}
+
+func (p *Plane) detectPause(now time.Duration) {
+	if p.activeAt != 0 && now >= p.activeAt+minPause {
+		p.core.RecordPause(now)
+	}
+	p.activeAt = now
 }
 
 // announceProposers returns when a batch must leave this node to be in the first block that it can still reach.

@@ -80,7 +80,8 @@ func (o *owner) countFreeUnits() int {
 
 // advance cuts a batch if one is due and the window and the pacing permit it.
 func (o *owner) advance(now time.Duration) effect.List {
-	if !o.store.isActive(now, o.lane.ownership) {
+	isStale := now < o.store.staleUntil && now >= o.store.proposerUntil[o.store.self]
+	if isStale || !o.store.isActive(now, o.lane.ownership) {
 		// The origins send these again, so a later turn as proposer would only repeat them.
 		for len(o.turns) > 0 {
 			o.dropQueue(o.turns[0])

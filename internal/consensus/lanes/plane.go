@@ -95,6 +95,13 @@ func (p *Plane) CountFreeUnits(now time.Duration) int {
 // RecordLateBlock notes that a fault has delayed the current height, so that the resulting backlog is not taken for overload.
 func (p *Plane) RecordLateBlock(now time.Duration) { p.origin.backlog.recordFault(now) }
 
+// RecordPause notes that this process has not run for a while. For resumptionDuration it then cuts no batch unless it proposes:
+// the origins have sent the waiting transactions elsewhere, and a batch that misses its relays would delay the block that names it.
+func (p *Plane) RecordPause(now time.Duration) {
+	p.store.resumedAt, p.store.staleUntil = now, now+resumptionDuration
+	p.origin.backlog.recordFault(now)
+}
+
 // HandleLoss queues again the transactions that recipient may not have received.
 func (p *Plane) HandleLoss(recipient protocol.PublicKey) {
 	for _, used := range p.origin.routes {

@@ -97,6 +97,16 @@ func TestQueueingDelaysRequestsAndLowersTheAssumedRate(t *testing.T) {
 	require.Greater(t, receiver.store.window.sendRate, testMinRate*(1-floorDecay))
 }
 
+func TestOwnerCutsNothingThatWaitedThroughItsPause(t *testing.T) {
+	n := newRegionalNetwork(t)
+	n.planes[0].RecordPause(n.now)
+	for _, expectedCount := range []uint64{0, 1} {
+		n.sendMessage(2, 0, wire.LaneForward{PackedList: wire.PackList(n.createTransfers(1), packedFormat)})
+		n.runFor(resumptionDuration)
+		require.Equal(t, expectedCount, n.planes[0].config.Statistics.CutBatches.Load())
+	}
+}
+
 func TestOriginLeavesSilentOwner(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.isDropped = func(sent envelope) bool { return sent.to == 0 && sent.message.Kind() == wire.KindLaneForward }

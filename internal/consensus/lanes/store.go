@@ -40,6 +40,8 @@ type store struct {
 	flushDeadline time.Duration
 	// queueing is the last result of measureQueueing.
 	queueing time.Duration
+	// Until staleUntil, the messages that this node reads may have waited for the end of its pause.
+	staleUntil time.Duration
 	// resumedAt is when this node last missed batches for reasons of its own.
 	resumedAt time.Duration
 }
@@ -115,6 +117,9 @@ func (s *store) hasCapacity(held *lane, added *heldBatch) bool {
 
 // recordTransit takes a batch of held that came unasked from sender.
 func (s *store) recordTransit(now time.Duration, held *lane, batch *heldBatch, sender protocol.PublicKey) {
+	if now < s.staleUntil {
+		return
+	}
 	owned, detour := held.ownership, time.Duration(0)
 	isRelay := func(key protocol.PublicKey) bool {
 		index, isMember := owned.layout.validators.FindIndex(key)

@@ -191,9 +191,14 @@ func newEmptyProposal(namesRanges bool) func(*process, wire.Message, []protocol.
 	}
 }
 
-// findFirstProposer returns the first-ranked validator of round 0, if the set does not change until height.
 func (s *simulation) findFirstProposer(height uint64) *host {
-	validators := s.ledger.system.Validators
-	index, _ := s.getElection().RankProposers(s.ledger.system.GetMembership(), s.ledger.system.Proposers, height, 0).FindFirst(func(int) bool { return true })
-	return s.hostsByKey[validators.At(index).PublicKey][0]
+	return s.findProposer(height, func(*host) bool { return true })
+}
+
+// findProposer returns the best-ranked validator of round 0 for which isOffering holds, if the set does not change until height.
+func (s *simulation) findProposer(height uint64, isOffering func(*host) bool) *host {
+	membership := s.ledger.system.GetMembership()
+	getHost := func(index int) *host { return s.hostsByKey[membership.Validators.At(index).PublicKey][0] }
+	index, _ := s.getElection().RankProposers(membership, s.ledger.system.Proposers, height, 0).FindFirst(func(index int) bool { return isOffering(getHost(index)) })
+	return getHost(index)
 }

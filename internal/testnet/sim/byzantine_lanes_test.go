@@ -47,9 +47,17 @@ func TestFaultyOwnersAndRelaysCostAClientSecondsAtMost(t *testing.T) {
 func TestPaymentsCommitWhenEveryAssignedOwnerIgnoresThem(t *testing.T) {
 	runOnSeeds(t, func(t *seededTest) {
 		s := newLaneScenario(t, 20*time.Second)
-		s.dropsMessage = func(_, destination *host, message wire.Message) bool {
+		// A validator that lags leaves its turns to the next in rank.
+		proposeFrom := map[*host]uint64{}
+		findProposer := func(height uint64) *host {
+			return s.findProposer(height, func(candidate *host) bool { return proposeFrom[candidate] <= height })
+		}
+		s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+			if status, isStatus := message.(wire.Status); isStatus {
+				proposeFrom[source] = status.ProposeFrom
+			}
 			height := s.ledger.header.Height
-			return message.Kind() == wire.KindLaneForward && s.isFaultPhase() && destination != s.findFirstProposer(height+1) && destination != s.findFirstProposer(height+2)
+			return message.Kind() == wire.KindLaneForward && s.isFaultPhase() && destination != findProposer(height+1) && destination != findProposer(height+2)
 		}
 		load := offerLoad(s, 100)
 		load.runUntilSettled(t)
