@@ -29,6 +29,8 @@ type backlog struct {
 	limitedSince, limitedUntil, faultyUntil time.Duration
 	hasCommitSinceFault                     bool
 	drainedBeforeFault                      int
+	// Until retryingUntil, new transactions may wait behind those that an owner has failed.
+	retryingUntil time.Duration
 }
 
 func (b *backlog) addEntry(added *entry) {
@@ -83,6 +85,9 @@ func (b *backlog) countFreeUnits(now, roundTrip time.Duration, burstUnits, share
 	}
 	if wait >= maxWait {
 		limit = 0
+		if now < b.retryingUntil {
+			limit = minUnits
+		}
 	} else if now < b.limitedUntil {
 		limit = max(minUnits, int(b.drained.sum))
 		// A backlog also forms while the credit grows after a step, which drained does not show yet.

@@ -114,6 +114,7 @@ func (o *origin) abandonEntries(now time.Duration, used *route, isFailed func(*e
 	if hasFailed {
 		used.suspendedUntil = now + suspensionDuration
 		o.backlog.recordFault(now)
+		o.backlog.retryingUntil = now + faultDuration
 		o.store.config.Statistics.AbandonedOwners.Add(1)
 	}
 }
