@@ -214,6 +214,18 @@ No round failed and no promise was violated. In the last row the processors were
 
 150 simulated validators at 10,000 tx/s, of which 49, with the next proposers, were killed or paused (`faulttail -regions -discount 45`, seed 0, before the changes for congestion). The slowest receipts took 2.84 and 2.78 s, and nothing was refused. The prototype had refused 2,141 in such a run. After a late block or a failed owner, an origin now admits three seconds of its traffic instead of one. Without a fault the p99 was 1.45 s, and 1.47 s at 50 Mbit/s, against 1.46 s for segments on unlimited links.
 
+## After the run on 150 machines
+
+[That run](lanes-on-the-fleet.md) refused 833 payments while 49 validators were paused with short blocks. Heights then took 0.5 to 1.4 s, and the windows, which were sized for the interval, limited the blocks. **The simulator does not reproduce this** (60 validators: no refusal, and 1.49 s at most, before and after), so the gain of these changes is not measured:
+
+- A window covers at least a height of 1 s, and the live regions share the part of a region without a live owner.
+- Queueing lowers the assumed rate by 40% a second instead of at once.
+- After a pause, an owner cuts no batch from the forwards that waited, because their origins have sent them elsewhere.
+
+With every assigned owner censoring, about 4 of 40 simulated seeds refused payments: new ones waited 2 s, probably behind retried ones, which counted as overload. For 3 s after an owner's failure, an origin now always admits its minimum backlog, and all 40 pass.
+
+Overload at 50 Mbit/s gave 16,755 tx/s there and 27,400 in the simulator, although validators sent only 22 Mbit/s. The cause is unknown. `nerova_lane_queueing_seconds` and `nerova_uplink_rate_bytes_per_second` would show whether the owners' pacing or the send queue is the limit.
+
 ## Known weak points
 
 - A faulty owner may push four windows of junk for each block, and correct relays multiply it. Equal shares protect blocks and signature checks, but not narrow links.
@@ -223,6 +235,6 @@ No round failed and no promise was violated. In the last row the processors were
 - Owners rotate through a region by index, without regard to power or slow machines. At a hand-over, the old and the new owner both send for a moment.
 - Relays keep pushing to a validator that downloads blocks, so it needs over twice the usual bandwidth to catch up.
 - Signature hints are not sent. They would gain 8 to 11% where processors without AVX-512 are the limit.
-- A round trip that grows by 800 ms without being measured again halves the goodput of four validators at 3,000 tx/s (`TestSlowQuorumKeepsItsThroughput` with `-lanes`). Owners take it for queueing, and it exceeds an origin's credit of 300 ms. Subtracting a steady delay did not help, because of its jitter.
-- Short blocks use the same flush interval of 25 ms, and were not measured.
+- If every round trip grows by 800 ms, origins refuse a part of 3,000 tx/s (`TestLanesKeepTheirThroughputOnLongPaths`).
+- Short blocks use the same flush interval of 25 ms. No other interval was measured with them.
 - With 1,000 validators, only the tree and the core's delivery were tested, not whole nodes.
