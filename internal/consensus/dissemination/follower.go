@@ -44,7 +44,8 @@ type FollowerLink struct {
 	period          uint64
 	periodHeights   []uint64
 	periodStartedAt time.Duration
-	// retryHeightCount is the most heights that followerRetryPeriods can have.
+	// retryHeightCount is the most heights that followerRetryPeriods can have. It never decreases,
+	// because the pool holds it as a part of the height for which each transaction was sent.
 	retryHeightCount uint64
 	// adoptingUnits holds each follower's transactions that are being verified.
 	adoptingUnits map[*peers.Peer]int
@@ -60,7 +61,7 @@ func NewFollowerLink(config Config) *FollowerLink {
 // BeginHeight queues again what a follower expected to be committed before the height of current.
 func (f *FollowerLink) BeginHeight(now time.Duration, current *peers.View, blockInterval time.Duration) {
 	f.height, f.format, f.inadmissibleUnits = current.Height(), ChooseFormat(current), map[*peers.Peer]int{}
-	f.retryHeightCount = followerRetryPeriods * uint64((minPeriodDuration+blockInterval-1)/blockInterval)
+	f.retryHeightCount = max(f.retryHeightCount, followerRetryPeriods*uint64((minPeriodDuration+blockInterval-1)/blockInterval))
 	if blockInterval < minPeriodDuration && now < f.periodStartedAt+minPeriodDuration {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 // newShortBlockNetwork returns seven validators in five regions, without clients.
@@ -75,5 +77,29 @@ func TestPausedThirdCostsOneRoundWithShortBlocks(t *testing.T) {
 		require.Nil(t, result.Violation)
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
 		require.Less(t, result.MaxBlockGap, 2*time.Second)
+	})
+}
+
+// The follower's first copy is lost just before blocks become ten times as long.
+func TestFollowerRetriesWithinSecondsAfterTheIntervalGrows(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newScenario(t, 4, func(p *plan) {
+			p.genesisVersion, p.targetVersion, p.isScripted, p.blockInterval = release.Number, release.Number, true, shortBlockInterval
+			p.powers, p.changedPowers = append(p.powers, 0), append(p.changedPowers, 0)
+		})
+		follower := s.hosts[4]
+		s.runTicksUntil(loadStartAt)
+		s.dropsMessage = func(source, _ *host, message wire.Message) bool {
+			return source == follower && getPlainKind(message) == wire.KindForward
+		}
+		payment := s.createPayment(1, longValidity)
+		require.NoError(t, follower.process.pool.Add(payment, nil))
+		s.enactActions(protocol.UpdateParameters{Parameters: protocol.Parameters{BlockIntervalMs: 1000}})
+		for s.ledger.system.Parameters.BlockIntervalMs != 1000 && s.isFaultPhase() {
+			s.runTick()
+		}
+		s.dropsMessage = nil
+		s.runTicksUntil(s.now + 8*time.Second)
+		require.True(t, s.ledger.isExecuted[payment.ID()])
 	})
 }
