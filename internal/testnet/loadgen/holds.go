@@ -100,7 +100,7 @@ func (r *HistoryRecord) setHoldResult(result client.HoldResult, err error) {
 
 // refuseByState records an answer that an open loop must expect, because it sends a line whatever became of the earlier ones.
 func (r *HistoryRecord) refuseByState(code string) {
-	r.Outcome, r.Code, r.PermittedRefusal, r.Error = OutcomeRefused, code, protocol.RefusalCode(code), ""
+	r.Outcome, r.Code, r.Error = OutcomeRefused, code, ""
 }
 
 // bindReturn lets the SDK look up the original, as the command does.

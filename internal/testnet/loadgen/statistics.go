@@ -51,7 +51,7 @@ func newStatistics(phases []Phase) *Statistics {
 func isExpectedRefusal(record *HistoryRecord) bool {
 	switch protocol.RefusalCode(record.Code) {
 	case protocol.RefusalFeatureNotActive, protocol.RefusalMalformed, protocol.RefusalOversized,
-		protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset:
+		protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset, CodeNoHold, CodeHoldEnded, CodeNoOriginal, CodeAboveOriginal:
 		return record.Outcome == OutcomeRefused
 	default:
 		return false
