@@ -13,7 +13,7 @@ import (
 // do not pay under another ID before you have compared the payment with the account's statement.
 var (
 	// ErrPaymentConflict reports PaymentConflict.
-	ErrPaymentConflict = errors.New("the payment ID was paid with other contents")
+	ErrPaymentConflict = errors.New("the payment ID was paid with other contents, or belongs to a hold")
 	// ErrPaymentConsumed reports PaymentConsumed. An archive node can resolve it, unless the migration listed the ID.
 	ErrPaymentConsumed = errors.New("the payment ID was paid, but no endpoint shows with which contents")
 	// ErrPaymentTooOld reports PaymentUnknown for a creation time below the watermark.

@@ -31,7 +31,7 @@ const exitCodeHelp = `Exit codes:
     4  the transaction is committed with a failure result
     5  no verified answer, or a refusal without proof; a transaction may have executed or may still
     6  an earlier payment with the same payment ID or idempotency key succeeded
-    7  the payment ID was paid with other contents
+    7  the payment ID was paid with other contents, or belongs to a hold
   130  interrupted`
 
 // exitError is an error with the exit code that reports it.

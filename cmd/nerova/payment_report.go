@@ -186,7 +186,7 @@ func describeOutcome(receipt *protocol.Receipt) outcomeReport {
 func (r outcomeReport) writeText(w io.Writer) {
 	explanation := ""
 	if r.ResultCode == protocol.ResultKeyConsumed.String() {
-		explanation = " (an earlier payment with this idempotency key succeeded)"
+		explanation = " (an earlier payment with this idempotency key succeeded, or a hold has used the ID)"
 	} else if r.ResultCode == protocol.ResultAlreadyPaid.String() {
 		explanation = " (an earlier payment with this ID and these contents succeeded)"
 	}

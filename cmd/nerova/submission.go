@@ -172,7 +172,7 @@ func convertResultCode(code protocol.ResultCode, key protocol.IdempotencyKey) er
 	case code == protocol.ResultAlreadyPaid:
 		return &exitError{code: exitKeyConsumed, cause: errors.New("an earlier payment with this ID and these contents succeeded: do not pay it under another ID")}
 	case code == protocol.ResultPaymentConflict:
-		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because its ID was paid with other contents or another letter case")}
+		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because its ID was paid with other contents or another letter case, or belongs to a hold, even one that paid nothing")}
 	case code == protocol.ResultTooOld:
 		return &exitError{code: exitNoAnswer, cause: errors.New("too_old: nothing moved, and the ledger no longer knows whether this ID was paid: " +
 			"see 'nerova statement' before you pay it without its creation time or under another ID")}

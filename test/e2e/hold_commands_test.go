@@ -79,6 +79,8 @@ func TestHoldCommands(t *testing.T) {
 		{2, "only its resolver", "nerova hold settle --key PAYEE $HOLD b"},
 		{0, "rejected", "nerova hold reject --key OTHER $HOLD b --reason AC04 && nerova hold reject --key PAYEE $HOLD b"},
 		{4, `rejected with the reason "AC04"`, "nerova hold settle --key OTHER $HOLD b"},
+		{7, "belongs to a hold", "nerova transfer --key PAYER --to $PAYEE --asset EUR --amount 20 --payment-id b"},
+		{4, "or a hold has used the ID(?s:.*)which is rejected", "nerova cancel --key PAYER --from $PAYER --payment-id b"},
 		{4, "rejected", "$RESERVE --amount 20 --payment-id b --expires 1h --resolver $OTHER"},
 		{0, "", "$RESERVE --amount 30 --payment-id c --expires 2s; until nerova hold status $HOLD c --json | grep '\"is_released\": true'; do sleep 0.2; done"},
 		{4, "it is expired", "nerova hold settle --key PAYEE $HOLD c"},

@@ -46,7 +46,7 @@ export class PaymentConflictError extends Error {
     const spelling = earlierPayment?.paymentId ? ` as ${JSON.stringify(earlierPayment.paymentId)}` : "";
     const source = earlierReceipt
       ? `by transaction ${earlierReceipt.transactionId}${spelling}`
-      : "or in another letter case";
+      : "or in another letter case, or belongs to a hold";
     super(`the payment ID was paid with other contents, ${source}`);
   }
 }

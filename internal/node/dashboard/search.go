@@ -217,9 +217,9 @@ func describeRefusal(id protocol.TransactionID, refusal *protocol.Refusal) *tran
 var failureMessages = map[protocol.ResultCode]string{
 	protocol.ResultHoldReserved:    "an earlier transaction has reserved this hold, so this duplicate moved nothing",
 	protocol.ResultHoldSettled:     "an earlier transaction has settled this hold, so this one moved nothing; do not pay it again",
-	protocol.ResultKeyConsumed:     "an earlier payment with this idempotency key succeeded, so this duplicate moved nothing; do not pay it again",
+	protocol.ResultKeyConsumed:     "an earlier payment with this idempotency key succeeded, or a hold has used the ID, so this duplicate moved nothing; do not pay it again",
 	protocol.ResultAlreadyPaid:     "an earlier payment with this payment ID and these contents succeeded, so this duplicate moved nothing; do not pay it again",
-	protocol.ResultPaymentConflict: "an earlier payment with this payment ID and other contents succeeded, so this one moved nothing",
+	protocol.ResultPaymentConflict: "an earlier payment with this payment ID and other contents succeeded, or a hold has used the ID, so this one moved nothing",
 	protocol.ResultTooOld:          "this transaction moved nothing, but an earlier payment with this payment ID may have succeeded: see the account's statement",
 }
 

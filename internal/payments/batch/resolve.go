@@ -102,7 +102,7 @@ func (b *Batch) convertResolution(row *Row, resolution client.Resolution) *outco
 		return new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
 	case client.PaymentConflict:
 		if resolution.Consumer == nil {
-			return b.newConflict(row, outcome{}, "other contents, or had another letter case")
+			return b.newConflict(row, outcome{}, "other contents, had another letter case or belongs to a hold")
 		}
 		// VisitPayments has decoded the body.
 		paid, _ := payment.Decode(resolution.Consumer.Body)
