@@ -119,6 +119,9 @@ func (s *Supervisor) handlePollError(err error) {
 	// Only a revoked signer refuses a poll. The node that has taken its record back needs this node's sessions.
 	if !errors.Is(err, signer.ErrUnavailable) {
 		s.becomeStandby(err.Error())
+	} else if s.config.HasPartner && !s.isPartnerConnected() && s.host.Now() >= s.answeredPollAt+presenceDuration {
+		// The partner may reach the signer, but no longer displaces this node.
+		s.becomeStandby("this node reaches neither the signer nor its partner")
 	}
 }
 

@@ -380,3 +380,23 @@ func TestSignerIsFencedAfterARestoreOfItsWholeDiskWhileBothNodesRestart(t *testi
 		requireHealthyPair(t, s, shared)
 	})
 }
+
+// The standby has no sign of its partner, so it may not displace the sessions that the partner still holds.
+func TestNodeThatLosesItsSignerAndItsPartnerReleasesItsSessions(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		const outage = 40 * time.Second
+		s := newPairScenario(t, 1, nil)
+		shared := s.hosts[0].pair
+		stranded := shared.findActiveHost()
+		isStranded, isPartner := make([]bool, len(s.hosts)), make([]bool, len(s.hosts))
+		isStranded[stranded.index], isPartner[shared.getPartner(stranded).index] = true, true
+		s.blockTraffic(isStranded, isPartner, outage)
+		s.blockTraffic(isPartner, isStranded, outage)
+		cutOffSigner(s, stranded, 100, outage)
+		s.stopSigner(shared, false, 12*time.Second)
+		runPairs(t, s, 25*time.Second)
+		require.GreaterOrEqual(t, shared.signedHeight+1, s.ledger.header.Height)
+		runPairs(t, s, 25*time.Second)
+		requireHealthyPair(t, s, shared)
+	})
+}
