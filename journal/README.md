@@ -13,6 +13,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [client-usage](client-usage.md): a budget for failing transactions that lets valid payments pass.
 - [remote-signer](remote-signer.md): the lock, epochs and typed requests of a signer in another process, and how its record moves.
 - [standby](standby.md): a replica for each role, parked sessions, and what a replaced node may still say.
+- [pair-review](pair-review.md): what a review of both found, and sessions under a delegation.
 - [vote-relays](vote-relays.md): the messages and CPU time of a height, regional collectors, and the heartbeat.
 - [payment-file-speed](payment-file-speed.md): a million rows under payment records, and the reads that the commands keep.
 - [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.

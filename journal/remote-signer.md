@@ -19,7 +19,7 @@ A validator's key lay on its node in plain text, and only that process could vot
 | The node's setting | A credential file in the home. | Release 5.1 refuses an unknown key in `config.toml`, and a second file could disagree with it. |
 | Overrides | Only on the stopped signer's home. | A request that discards votes would let a node sign twice. |
 
-**Typed requests or a delegated key.** A statement takes 13 to 15 µs with the key in the process, and 90 to 107 µs over a Unix socket. Forty batches and a few hundred notices a second therefore cost a few percent of a core, and each waits one round trip off the event loop. A delegated key would save that round trip, and let a node open sessions while its signer is down. But it needs registration and revocation on the ledger, and typed requests must exist anyway for releases 4 and 5. We built only those. The price is that a node which restarts without its signer has no peers.
+**Typed requests or a delegated key.** A statement takes 13 to 15 µs with the key in the process, and 90 to 107 µs over a Unix socket. Forty batches and a few hundred notices a second therefore cost a few percent of a core, and each waits one round trip off the event loop. A delegated key would save that round trip, and let a node open sessions while its signer is down. But it needs registration and revocation on the ledger, and typed requests must exist anyway for releases 4 and 5. We built those, and later a [delegation for sessions alone](pair-review.md#following-without-the-signer).
 
 **Moving the record.** A stale flag does not stop a home from voting: any release gets a fence and continues. So `connect` first deletes `node.key`, then sends the record, and then marks it as stale. `disconnect` stores the record, makes the signer forget its copy, and only then writes the key. Each order keeps the record final while it can still be repeated, so a crash costs no fence. An exported file could have been imported twice, and `move` with its two codes loses the record if it crashes before it prints one.
 
