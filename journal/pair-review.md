@@ -37,7 +37,7 @@ Four validators, two of them pairs, ran 250 ms blocks at 500 tx/s, a fifth with 
 
 Five runs of 50 to 100 s, two before the fixes, had 11,190 signed steps, 264 of them in later rounds and 8 sent by both nodes of a pair. None conflicted or ignored a lock, and the history checker found no violation.
 
-A sixth run, with faults at two signers and beside other tests on three cores, had no conflict either, but two violations of liveness. The checker does not see a signer's faults, and by their seeded schedule both signers were faulty in both intervals. That does not explain why only empty blocks committed for 39 s: at five heights, neither pair prevoted the proposal of round 0. We suspect that each new replica had to download the growing backlog again. The run's logs are lost, and a repetition without the other tests recovered after each fault.
+A sixth run, with faults at two signers and beside other tests on three cores, had no conflict either, but two violations of liveness. The checker does not see a signer's faults, and by their seeded schedule both signers were faulty in both intervals. That does not explain why only empty blocks committed for 39 s: at five heights, neither pair prevoted the proposal of round 0. We suspect that each new replica had to download the growing backlog again. The run's logs are lost, and a repetition without the other tests had the first violation again, and a longest gap of 11.9 s.
 
 Pausing a signer for 10 s at 3,000 tx/s, twice, failed no round, and the p99 was 1.07 s.
 
