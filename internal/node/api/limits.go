@@ -59,6 +59,8 @@ type Limits struct {
 	MaxMemorySize int
 	// FundedGrowth and UnfundedGrowth apply to the two counts of rules.Growth.
 	FundedGrowth, UnfundedGrowth GrowthRate
+	// FailureRate applies to a client whose credentials.ClientLimit has none. 0 is credentials.DefaultFailureRate.
+	FailureRate uint32
 	// MaxInFlight bounds the transactions whose final outcome has not been sent.
 	MaxInFlight int
 	// MaxBlockStreams is low because each stream reads the disk as fast as its client allows.

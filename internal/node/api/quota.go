@@ -33,7 +33,7 @@ func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiters) *quo
 	reads := cpu.newReadShares(limits.MaxParallelism)
 	cpuShare := reads[bulkReads].cpu
 	return &quota{
-		usage:  usageMeter{limit: credentials.ClientLimit{}.ApplyDefaults()},
+		usage:  usageMeter{defaultFailureRate: limits.FailureRate, limit: credentials.ClientLimit{FailureRate: limits.FailureRate}.ApplyDefaults()},
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		blockLookups: nonblockingSemaphore{limit: limits.MaxBlockStreams},

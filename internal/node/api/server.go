@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
@@ -53,7 +54,13 @@ type service struct {
 
 // NewServer returns a server with the default limits.
 func NewServer(backend Backend, settings config.API, logger *slog.Logger) (*Server, error) {
-	return NewServerWithLimits(backend, settings, NewDefaultLimits(), logger)
+	failureRate, err := credentials.ReadDefaultFailureRate()
+	if err != nil {
+		return nil, err
+	}
+	limits := NewDefaultLimits()
+	limits.FailureRate = failureRate
+	return NewServerWithLimits(backend, settings, limits, logger)
 }
 
 // NewSuccessor returns the server that replaces s when the node repairs its data directory. As in

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type usageTotals struct {
 
 // usageMeter enforces and measures one client's credentials.ClientLimit. journal/client-usage.md has the alternatives.
 type usageMeter struct {
+	defaultFailureRate uint32
+
 	mutex        sync.Mutex
 	limit        credentials.ClientLimit
 	transactions tokenBucket
@@ -48,6 +51,7 @@ type usageMeter struct {
 func (m *usageMeter) setLimit(limit credentials.ClientLimit) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	limit.FailureRate = cmp.Or(limit.FailureRate, m.defaultFailureRate)
 	if limit = limit.ApplyDefaults(); limit.FailureRate != m.limit.FailureRate {
 		m.payments, m.controls = failureBudget{}, failureBudget{}
 	}

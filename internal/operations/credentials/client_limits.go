@@ -3,6 +3,7 @@ package credentials
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -15,6 +16,19 @@ const limitPrefix = "#client-limit "
 
 // DefaultFailureRate is about 1% of the rate of a large bank, whose successes earn further failures.
 const DefaultFailureRate = 100
+
+// FailureRateVariable replaces DefaultFailureRate in a node. It is no setting, because releases 1 to 5 refuse unknown ones.
+const FailureRateVariable = "NEROVA_FAILURE_RATE"
+
+// ReadDefaultFailureRate returns the failure rate of the clients that have none of their own.
+func ReadDefaultFailureRate() (uint32, error) {
+	text := cmp.Or(os.Getenv(FailureRateVariable), strconv.Itoa(DefaultFailureRate))
+	rate, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || rate == 0 {
+		return 0, fmt.Errorf("%s is %q, but must be an integer from 1 to %d", FailureRateVariable, text, uint32(math.MaxUint32))
+	}
+	return uint32(rate), nil
+}
 
 // ClientLimit bounds the transactions of all tokens with one name, per second and node. Replacing a token thus keeps it.
 type ClientLimit struct {

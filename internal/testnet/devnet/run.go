@@ -3,12 +3,14 @@ package devnet
 import (
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/state/entryfile"
@@ -144,7 +146,7 @@ func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
 	if r.initialHeight, err = checker.ReadMaxHeight(r.network.listHomes()); err != nil {
 		return err
 	}
-	if err := r.network.Start(); err != nil {
+	if err := r.startNodes(); err != nil {
 		return err
 	}
 	if err := r.network.WaitUntilVoting(ctx, time.Now().Add(StartupTimeout)); err != nil {
@@ -155,6 +157,13 @@ func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
 		return err
 	}
 	return r.loadClient.Connect(ctx)
+}
+
+// startNodes lifts the limit on failing transactions unless NodeEnvironment sets it, because one client sends the lines of all accounts.
+func (r *runner) startNodes() error {
+	noLimit := fmt.Sprintf("%s=%d", credentials.FailureRateVariable, uint32(math.MaxUint32))
+	r.network.options.NodeEnvironment = append([]string{noLimit}, r.network.options.NodeEnvironment...)
+	return r.network.Start()
 }
 
 func (r *runner) getHistoryPath() string { return filepath.Join(r.network.Directory, HistoryFileName) }

@@ -102,7 +102,7 @@ func (r *runner) runFinalStep(ctx context.Context, phases *barrier.Barrier, step
 }
 
 func (r *runner) runValidatorMachine(ctx context.Context, phases *barrier.Barrier) error {
-	if err := r.network.Start(); err != nil {
+	if err := r.startNodes(); err != nil {
 		return err
 	}
 	if time.Now().Before(r.startTime) {
