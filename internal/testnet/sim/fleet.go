@@ -79,6 +79,8 @@ type FleetOptions struct {
 	NeedsHints bool
 	// RecordsRegions puts the regions into the ledger, and PrefersRegions also prefers the central ones. Both need protocol version 6.
 	RecordsRegions, PrefersRegions bool
+	// FailedCount, unless it is zero, replaces the third that holds the next proposers: so many validators fail, whole regions first.
+	FailedCount int
 }
 
 // FleetResult holds the measurements of RunFleet. A missing receipt counts with the time until the end of the run.
@@ -89,6 +91,8 @@ type FleetResult struct {
 	// AcceptedP99 runs from the last admission of each payment.
 	AcceptedP99 time.Duration
 	MaxBlockGap time.Duration
+	// RejoinMedian and RejoinMax run from the end of the fault to each failed validator's first prevote at an undecided height.
+	RejoinMedian, RejoinMax time.Duration
 	// SlowDuration is the time in which the clients schedule as many payments as took more than 2 s.
 	SlowDuration                                    time.Duration
 	FaultRoundCount, ReturnRoundCount, RefusedCount int
@@ -112,6 +116,8 @@ type fleet struct {
 	faultAt  time.Duration
 	isFailed []bool
 	measured FleetResult
+	// rejoinedAt holds the time of each validator's first timely prevote after the fault, or zero.
+	rejoinedAt []time.Duration
 	// messageCounts covers the current second, and messageCount the time from faultAt.
 	messageCounts map[string]int
 	messageCount  int
@@ -127,7 +133,7 @@ func RunFleet(options FleetOptions) FleetResult {
 	}
 	f := &fleet{
 		FleetOptions: options, layout: newRandom(^options.Seed), faultAt: never / 2,
-		isFailed: make([]bool, len(powers)), messageCounts: map[string]int{},
+		isFailed: make([]bool, len(powers)), rejoinedAt: make([]time.Duration, len(powers)), messageCounts: map[string]int{},
 		simulation: newSimulation(options.Options, plan{
 			validatorCount: len(powers), powers: powers, changedPowers: powers, blockInterval: options.BlockInterval, activationDelay: 5,
 			genesisVersion: slices.Min(options.Releases), targetVersion: slices.Min(options.Releases), minRelease: release.Number,
@@ -168,6 +174,7 @@ func (f *fleet) recordSend(source *host, message wire.Message) {
 		f.messageCounts[getMessageName(message)]++
 	}
 	f.messageCount++
+	f.recordRejoin(source, message)
 	outline, isOutline := message.(wire.Outline)
 	if !isOutline {
 		return
@@ -248,7 +255,8 @@ func (f *fleet) injectFault(height uint64, proposer *host) {
 		f.cutLinks(f.hosts, func(int, int, int) bool { return f.layout.drawBool(10) }, false, f.OutageDuration)
 	default:
 	}
-	for failedCount, validators := 0, f.ledger.system.Validators; failedCount < (len(f.hosts)-1)/3; height++ {
+	f.selectFailedRegions()
+	for failedCount, validators := 0, f.ledger.system.Validators; f.FailedCount == 0 && failedCount < (len(f.hosts)-1)/3; height++ {
 		if !f.isFailed[proposer.index] {
 			f.isFailed[proposer.index], failedCount = true, failedCount+1
 		}
@@ -312,6 +320,7 @@ func (f *fleet) summarizeRun() FleetResult {
 	result.BeforeP99, _ = f.measureLatency(fleetLoadStartAt+time.Second, f.faultAt-overlap)
 	result.FaultP99, result.FaultMax = f.measureLatency(f.faultAt-overlap, returnAt-overlap)
 	result.ReturnP99, result.ReturnMax = f.measureLatency(returnAt-overlap, never)
+	result.RejoinMedian, result.RejoinMax = f.measureRejoin()
 	result.AcceptedP99 = f.measureAcceptedLatency()
 	slowest := slices.MaxFunc(f.clients.requests, func(a, b *request) int { return cmp.Compare(a.receiptAt-a.scheduledAt, b.receiptAt-b.scheduledAt) })
 	result.Timeline = append(result.Timeline, fmt.Sprintf("slowest receipt: scheduled at %.3f, last admitted at %.3f, in height %d, received at %.3f",
