@@ -42,6 +42,7 @@ var edits = []edit{
 	scaleConstant("network/broadcast", "MaxSegmentSize", "/"),
 	scaleConstant("network/broadcast", "minBalancedBytesPerRelay", "/"),
 	scaleConstant("synchronization/catchup", "maxWindowSize", "/"),
+	scaleConstant("synchronization/catchup", "maxBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "minBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "logBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "pullBytesPerSecond", "/"),
