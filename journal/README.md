@@ -5,6 +5,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Release 6
 
 - [lanes-on-the-fleet](lanes-on-the-fleet.md): the data plane and short blocks of version 6 on 150 machines.
+- [rejoin-at-short-blocks](rejoin-at-short-blocks.md): why a third of the set queued at one peer for each block, and what a trailing validator fetches.
 - [measured-deadline](measured-deadline.md): one timeout and a quorum of complaints, the standby proposer, the leaderless round and idle pacing.
 - [faulty-preferred-region](faulty-preferred-region.md): censorship and a stretched timeout by the proposers of one region, and what bounds both.
 - [regions](regions.md): regions and the standby in the election, delays in block time, and what else counted blocks.

@@ -105,6 +105,8 @@ type SendingConditions struct {
 	UplinkRate int
 	// IsRoundFailing means that this node has complained about the current round, or has timed out in it.
 	IsRoundFailing bool
+	// IsDownloading means that the network is past the current height.
+	IsDownloading bool
 }
 
 // Demand is an outline or a proposal of the current height whose payload is needed.

@@ -37,6 +37,7 @@ func (p *Plane) AdvanceSending(now time.Duration, conditions dissemination.Sendi
 		deadline := p.announceProposers(now, conditions.Cutoffs)
 		effects = append(p.flushPool(now, deadline-hopMargin), p.reportTips(now, conditions)...)
 	}
+	p.core.SuspendRepairs(now, conditions.IsDownloading)
 	return append(effects, p.core.Advance(now)...)
 }
 

@@ -67,6 +67,16 @@ type repairer struct {
 	replied     meter
 	repliedTo   map[protocol.PublicKey]*meter
 	silentUntil map[protocol.PublicKey]time.Duration
+	isSuspended bool
+}
+
+// SuspendRepairs stops or resumes the requests for missing batches. A node that downloads blocks gets those batches in blocks. Its
+// requests would use up the holders' budgets, on which the voters depend, or be refused and repeated. Advance must follow.
+func (p *Plane) SuspendRepairs(now time.Duration, isSuspended bool) {
+	if p.repairer.isSuspended && !isSuspended {
+		p.repairer.timer.schedule(now)
+	}
+	p.repairer.isSuspended = isSuspended
 }
 
 func (r *repairer) findGap(position wire.Position, hash protocol.Hash) *gap {
@@ -166,6 +176,9 @@ func (r *repairer) isNeeded(missing *gap) bool {
 
 func (r *repairer) advance(now time.Duration) (effects effect.List) {
 	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool { return !r.isNeeded(missing) })
+	if r.isSuspended {
+		return nil
+	}
 	awaitedCounts := map[*lane]int{}
 	for _, missing := range r.gaps {
 		if missing.isAwaited && now < missing.dueAt {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/network/wire"
@@ -23,6 +24,40 @@ func (r *Replica) advanceDownloads() {
 		break
 	}
 	r.perform(r.fetcher.Advance(r.now(), position))
+	if position.ProposalReceivedAt != 0 && r.isTrailing() && r.machine.CommitCertificate() == nil {
+		r.perform(r.certificates.Advance(r.now(), r.current.Height(), r.listClaimants()))
+	}
+}
+
+// isTrailing reports whether this node is near the network's height, and got no votes for the head from its collectors in time.
+func (r *Replica) isTrailing() bool {
+	wasHeadFetched := r.fetcher.WasHeadFetched() || r.parent != nil && r.parent.certificates.HasFetched()
+	return wasHeadFetched && !r.isDownloadingBlocks() && (r.current.RelaysFirstRound() || r.current.HasCollectors())
+}
+
+// listClaimants returns the validators that claim to have committed the current height, the nearest first.
+func (r *Replica) listClaimants() (keys []protocol.PublicKey) {
+	for _, key := range slices.Backward(r.current.OtherKeys()) {
+		if r.table.GetClaimedHeight(key) >= r.current.Height() {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (r *Replica) handleFetchedHeaders(sender protocol.PublicKey, headers []protocol.CertifiedHeader) {
+	if len(headers) == 1 && headers[0].Header.Height == r.current.Height() && r.machine.CommitCertificate() == nil {
+		r.perform(r.certificates.HandleHeader(sender, r.head.System, headers[0]))
+	}
+}
+
+// beginDownloadHeight tells the fetcher how many validators may download the same blocks as this node.
+func (r *Replica) beginDownloadHeight() {
+	validatorCount := 0
+	if r.current.IsValidator() {
+		validatorCount = r.current.Len()
+	}
+	r.fetcher.SetValidatorCount(validatorCount, r.config.Nonce)
 }
 
 // isDownloadingBlocks reports whether the network is past the current height, whose

@@ -60,6 +60,7 @@ func (r *Replica) findContents(blockHash protocol.Hash) (contents *wire.Contents
 func (r *Replica) advanceSending() {
 	hasComplained := len(r.pacemaker.ResendComplaint(r.table.Self().Key())) > 0
 	conditions := dissemination.SendingConditions{UplinkRate: r.environment.GetUplinkRate(), IsRoundFailing: r.machine.Step() >= protocol.VoteTimeout || hasComplained}
+	conditions.IsDownloading = r.isDownloadingBlocks()
 	r.server.SetUplinkRate(conditions.UplinkRate, r.current.Len())
 	if r.current.IsValidator() && r.pacemaker.IsProposerKnown() {
 		conditions.Cutoffs = r.pacemaker.ListCutoffs()

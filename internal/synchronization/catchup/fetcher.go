@@ -12,7 +12,8 @@ import (
 )
 
 // downloadDelay is how long voting may take on a proposal in hand before the
-// block is downloaded from a peer that has committed it.
+// block is downloaded from a peer that has committed it. A node that has just downloaded the parent
+// does not wait: it learns the network's height late, and the votes of a height that has ended never arrive.
 const downloadDelay = time.Second
 
 // Fetched reports the child of the head with its verified commit certificate.
@@ -47,11 +48,18 @@ type Fetcher struct {
 	logger         *slog.Logger
 	// checked holds, by height, the block that is being verified. Its Certificate is set once it is.
 	checked map[uint64]*Fetched
+	// wasHeadFetched means that the last commit was of a downloaded block.
+	wasHeadFetched bool
 }
 
 // NewFetcher returns a Fetcher without peers. NewDownloader describes isBusy.
 func NewFetcher(target *chain.Chain, isBusy func() bool, logger *slog.Logger) *Fetcher {
 	return &Fetcher{downloader: NewDownloader(isBusy), canExtendRange: target.CanExtendRange, logger: logger, checked: map[uint64]*Fetched{}}
+}
+
+// SetValidatorCount is Downloader.SetValidatorCount. It must precede the first HandleStatus.
+func (f *Fetcher) SetValidatorCount(count int, nonce uint64) {
+	f.downloader.SetValidatorCount(count, nonce)
 }
 
 // HandleStatus records the heights that a peer claims to hold.
@@ -75,10 +83,14 @@ func (f *Fetcher) HandleUnavailable(now time.Duration, sender protocol.PublicKey
 // FinishHeight closes the download of a committed height, and reports whether it had delivered the block.
 func (f *Fetcher) FinishHeight(now time.Duration, height uint64) (wasFetched bool) {
 	wasFetched = f.HasFetched(height)
+	f.wasHeadFetched = wasFetched
 	delete(f.checked, height)
 	f.downloader.MarkCommitted(now, height)
 	return wasFetched
 }
+
+// WasHeadFetched returns the result of the last FinishHeight.
+func (f *Fetcher) WasHeadFetched() bool { return f.wasHeadFetched }
 
 // HasFetched reports whether the block at height is downloaded and its certificate verified.
 func (f *Fetcher) HasFetched(height uint64) bool {
@@ -115,12 +127,15 @@ func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects e
 	} else if now < position.DeliveryDeadline {
 		firstHeight++
 		effects.Add(effect.Wake{At: position.DeliveryDeadline})
-	} else if deadline := position.ProposalReceivedAt + downloadDelay; position.IsVotingLive && now < deadline {
+	} else if deadline := position.ProposalReceivedAt + downloadDelay; position.IsVotingLive && !f.wasHeadFetched && now < deadline {
 		firstHeight++
 		effects.Add(effect.Wake{At: deadline})
 	}
 	for _, request := range f.downloader.PlanRequests(now, firstHeight) {
 		effects.Send(wire.BlockRequest{Height: request.Height}, request.Peer)
+	}
+	if f.downloader.IsAwaitingClaims() {
+		effects.Add(effect.Wake{At: now + claimPollInterval})
 	}
 	return effects
 }

@@ -27,6 +27,8 @@ func describeValue(value any) string {
 			description += " and " + successor.Block.Header.ComputeHash().String()
 		}
 		return description
+	case CertificateFetched:
+		return value.Certificate.Ballot().BlockHash.String()
 	case ConflictFound:
 		return fmt.Sprintf("%v and %v", value.Conflict.First.Header.ComputeHash(), value.Conflict.Second.Header.ComputeHash())
 	}

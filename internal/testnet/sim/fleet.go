@@ -81,6 +81,8 @@ type FleetOptions struct {
 	RecordsRegions, PrefersRegions bool
 	// FailedCount, unless it is zero, replaces the third that holds the next proposers: so many validators fail, whole regions first.
 	FailedCount int
+	// DownloadDelay is added to each downloaded block, for the slow start of an idle TCP connection.
+	DownloadDelay time.Duration
 }
 
 // FleetResult holds the measurements of RunFleet. A missing receipt counts with the time until the end of the run.
@@ -93,6 +95,8 @@ type FleetResult struct {
 	MaxBlockGap time.Duration
 	// RejoinMedian and RejoinMax run from the end of the fault to each failed validator's first prevote at an undecided height.
 	RejoinMedian, RejoinMax time.Duration
+	// MaxCopyCount is the most copies of one committed block that one validator sent.
+	MaxCopyCount int
 	// SlowDuration is the time in which the clients schedule as many payments as took more than 2 s.
 	SlowDuration                                    time.Duration
 	FaultRoundCount, ReturnRoundCount, RefusedCount int
@@ -118,6 +122,7 @@ type fleet struct {
 	measured FleetResult
 	// rejoinedAt holds the time of each validator's first timely prevote after the fault, or zero.
 	rejoinedAt []time.Duration
+	copyCounts map[servedBlock]int
 	// messageCounts covers the current second, and messageCount the time from faultAt.
 	messageCounts map[string]int
 	messageCount  int
@@ -149,6 +154,7 @@ func RunFleet(options FleetOptions) FleetResult {
 		target.build = newBuild(options.Releases[index*len(options.Releases)/len(f.hosts)])
 	}
 	f.observeSend, f.observeBlock = f.recordSend, f.recordBlock
+	f.dropsMessage, f.copyCounts = f.interceptDownload, map[servedBlock]int{}
 	f.executionCount, f.countingRegistries = new(atomic.Int64), map[build]*rules.Registry{}
 	f.startClients()
 	for f.result.Violation == nil && f.now < f.faultAt+f.LoadDuration+fleetDrainDuration && (f.now < f.faultAt+f.LoadDuration || f.clients.pendingCount > 0) {

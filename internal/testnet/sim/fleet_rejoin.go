@@ -9,6 +9,30 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+type servedBlock struct {
+	source *host
+	height uint64
+}
+
+// interceptDownload counts each downloaded block, and delivers it itself if DownloadDelay is set.
+func (f *fleet) interceptDownload(source, destination *host, message wire.Message) (isIntercepted bool) {
+	block, isBlock := message.(wire.Block)
+	if !isBlock {
+		return false
+	}
+	served := servedBlock{source, block.Block.Header.Height}
+	f.copyCounts[served]++
+	f.measured.MaxCopyCount = max(f.measured.MaxCopyCount, f.copyCounts[served])
+	recipient := destination.process
+	if f.DownloadDelay == 0 || recipient == nil {
+		return false
+	}
+	f.scheduleAfter(f.getRoundTrip(source, destination)/2+f.DownloadDelay, func() {
+		recipient.postEvent(func() { recipient.receiveMessage(source, message) })
+	})
+	return true
+}
+
 // selectFailedRegions marks FailedCount hosts, in the order of regionNames.
 func (f *fleet) selectFailedRegions() {
 	byRegion := slices.SortedStableFunc(slices.Values(f.hosts), func(a, b *host) int { return cmp.Compare(a.region, b.region) })

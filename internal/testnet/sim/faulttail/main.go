@@ -39,6 +39,7 @@ var (
 	recordsRegions   = flag.Bool("regions", false, "record each validator's region in the ledger")
 	prefersRegions   = flag.Bool("prefer", false, "also prefer the central regions")
 	failedCount      = flag.Int("failed", 0, "validators that fail, whole regions first, in place of the third that holds the next proposers")
+	downloadDelay    = flag.Duration("download-delay", 0, "delay of each downloaded block, for the slow start of TCP")
 	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
 	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
 )
@@ -109,7 +110,7 @@ func runSeeds() error {
 			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
 			Releases: releases, TaskDiscountPercent: *discountPercent, BitRate: int64(*mbits * 1e6), CostFactor: *costFactor, NeedsHints: *needsHints,
-			RecordsRegions: *recordsRegions, PrefersRegions: *prefersRegions, FailedCount: *failedCount,
+			RecordsRegions: *recordsRegions, PrefersRegions: *prefersRegions, FailedCount: *failedCount, DownloadDelay: *downloadDelay,
 		}
 		if *isTraced {
 			options.Trace = os.Stderr
@@ -127,12 +128,12 @@ func runSeeds() error {
 }
 
 func printResults(results []sim.FleetResult) {
-	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  over_2s  block_gap  refused  cores  messages/s   tx/s  bytes/tx  executions/tx  rejoin_p50  rejoin_max")
+	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  over_2s  block_gap  refused  cores  messages/s   tx/s  bytes/tx  executions/tx  rejoin_p50  rejoin_max  copies")
 	for index, r := range results {
-		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %7.2f  %9.2f  %7d  %5.2f  %10.0f  %5.0f  %8.0f  %13.2f  %10.2f  %10.2f\n",
+		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %7.2f  %9.2f  %7d  %5.2f  %10.0f  %5.0f  %8.0f  %13.2f  %10.2f  %10.2f  %6d\n",
 			*firstSeed+uint64(index), r.BeforeP99.Seconds(), r.FaultP99.Seconds(), r.FaultMax.Seconds(), r.FaultRoundCount,
 			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.SlowDuration.Seconds(), r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate,
-			r.Goodput, r.BytesPerTransfer, r.ExecutionsPerTransfer, r.RejoinMedian.Seconds(), r.RejoinMax.Seconds())
+			r.Goodput, r.BytesPerTransfer, r.ExecutionsPerTransfer, r.RejoinMedian.Seconds(), r.RejoinMax.Seconds(), r.MaxCopyCount)
 		if *hasTimeline {
 			fmt.Println(strings.Join(r.Timeline, "\n"))
 		}

@@ -1,0 +1,58 @@
+# Rejoining at short blocks
+
+## Problem
+
+On 150 machines (commit c0ae0a76, 100 ms blocks, 10,000 tx/s), 49 validators were down for 10 s: one region, and 19 of the 30 in the next. Five voted within 5 s of their start. 42 did not vote until the load ended, after 14 to 16 s. After a pause of the same validators, three heights took 0.9 to 1.4 s.
+
+## Causes
+
+**All of them asked one peer for each new block.** A downloader requested a block as soon as any peer claimed it. With collectors, claims arrive in heartbeats that are 1.1 s apart, so the first claim is the next proposal, which reaches everyone at once. A voter that a quorum needs serves 8 MiB/s, or about 14 such blocks a second. The timelines show that queue: 36 validators received block 593 one after another, from 1.8 to 4.8 s after its commit. The network made ten more blocks meanwhile.
+
+**They also chose the same sources for older blocks**, because they measured the same round trips. The 11 survivors of the nearest region each sent 103 to 221 MB in a step of 25 s, where most others sent about 45. A part of that is relaying for their smaller group.
+
+**A validator that was two heights behind had no votes to commit with.** A region without a live member has no collectors, and the other regions' collectors serve only one height after a commit. The validator held the proposal and the batches, and still needed the whole block. It also waited up to 1 s for the votes, because it learned the network's height about two heights late.
+
+**Lagging validators requested batches that had committed.** In the simulator, one of them sent 4,000 requests after a pause. Holders refuse most of those, and answer the rest from the budget on which the voters depend.
+
+The slow heights after the pause had other causes. Heights 493 and 494 waited for one slow machine of the exact quorum, and began before the return. At 496 the proposal was on time, but both European regions lacked batches for 0.4 to 1.1 s. The logs do not show whose batches those were, so the requests above are only a suspect.
+
+## Decision
+
+- A validator requests a block once a twelfth of the set, or 12 peers, claim it, or after 250 ms.
+- Its first latency estimate of each peer has a fixed and a random part, of up to 150 ms each. Validators that have returned are sources like any other.
+- With short blocks, the window opens by four blocks for each delivery.
+- After a downloaded block, a validator does not wait for votes before it downloads the next. In a set with collectors, it also requests the commit certificate alone if it holds a proposal, with the existing header request.
+- It requests no batch while the network is past its height.
+
+The servers' limits are unchanged, and no message is new.
+
+## Measurements
+
+    go run ./internal/testnet/sim/faulttail --fault kill --validators 150 --failed 49 --regions \
+        --block-interval 100ms --outage 10s --load 19s --discount 45 --count 1
+
+Each figure is one simulated run of seed 0. The times run from the end of the fault to the first prevote at an undecided height. They omit the start of the process, which took about 1 s on the fleet.
+
+| Median; slowest, in seconds | Before | Claims, random estimates, window, no wait | All changes |
+|---|---|---|---|
+| 49 of 150 killed | 6.9; 8.1 | 3.4; 4.7 | 3.4; 3.8 |
+| 49 of 150 paused | 7.3; 8.1 | 3.1; 5.1 | 3.6; 4.9 |
+| 24 of 75 killed | 3.1; 4.2 | 2.4; 3.0 | |
+| The same with 1 s blocks | 5.3; 7.1 | | 3.1; 4.2 |
+| 1 of 75 killed | 2.6 | | 2.5 |
+
+| Slowest receipt after the return, in seconds | Before | All changes |
+|---|---|---|
+| 49 of 150 killed | 1.20 | 1.10 |
+| 49 of 150 paused | 1.41 | 1.22 |
+
+The simulator thus shows the first problem at half of its size, and does not show the second. It has no slow start of TCP, and its machines vary less. None of these changes had run on real machines when this was written.
+
+The fixed part of the estimate and the suspended repairs together took 24 of 75 from 2.4; 3.0 to 2.1; 2.8 s after a kill, and from 2.7; 4.1 to 2.5; 3.5 s after a pause. The request for the certificate gained nothing with 150 validators, even with `--download-delay 400ms` (3.8; 4.7 s either way). It matters once a download takes two heights. With 36 validators and 600 ms, the slowest of four seeds took 2.7 to 5.5 s without it, in one seed until the load had ended, and 1.9 to 2.7 s with it (`TestRestartedRegionVotesAlthoughDownloadsTakeLongerThanHeights`).
+
+## Wrong guesses, and what remains
+
+- I first blamed the small window. The simulator's window was stuck at four blocks only because its overlay scaled one constant and not the other.
+- Execution now takes much of the remaining time. A single validator needs 2.5 s on the simulated machines.
+- One slow source still delays the blocks behind it for over a second, until its request is repeated. An earlier repetition for the first missing block is not built, because it would double the bytes on a slow link.
+- A validator whose processors barely exceed the load still rejoins slowly (`TestRestartedValidatorVotesInTimeForASecondFault`).
