@@ -46,7 +46,9 @@ Each figure is one simulated run of seed 0. The times run from the end of the fa
 | 49 of 150 killed | 1.20 | 1.10 |
 | 49 of 150 paused | 1.41 | 1.22 |
 
-The simulator thus shows the first problem at half of its size, and does not show the second. It has no slow start of TCP, and its machines vary less. None of these changes had run on real machines when this was written.
+The simulator thus shows the first problem at half of its size, and does not show the second. It has no slow start of TCP, and its machines vary less.
+
+One run with real processes and TCP had 32 validators at 2,000 tx/s, on 11 cores that other programs also used. Ten were down for 10 s, and voted 2.3 to 5.3 s after their start. The one whose timeline I read voted within three heights of its last download. No round failed, but receipts took up to 2.4 s meanwhile. A survivor's threads waited for a core five times as long as they ran, and there was no run without the changes, so this shows only that they work.
 
 The fixed part of the estimate and the suspended repairs together took 24 of 75 from 2.4; 3.0 to 2.1; 2.8 s after a kill, and from 2.7; 4.1 to 2.5; 3.5 s after a pause. The request for the certificate gained nothing with 150 validators, even with `--download-delay 400ms` (3.8; 4.7 s either way). It matters once a download takes two heights. With 36 validators and 600 ms, the slowest of four seeds took 2.7 to 5.5 s without it, in one seed until the load had ended, and 1.9 to 2.7 s with it (`TestRestartedRegionVotesAlthoughDownloadsTakeLongerThanHeights`).
 
