@@ -23,6 +23,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [send-queue](send-queue.md): one paced queue for each node, blocks that fit narrow links, and BBR.
 - [lanes](lanes.md): batches that outlive rounds against the segment stream, faulty owners, and congestion over TCP.
 - [data-plane](data-plane.md): segments and lanes behind one interface, the switch between them, and overloaded processors.
+- [scenarios-on-lanes](scenarios-on-lanes.md): which scenarios of earlier versions fail on lanes, and where version 6 is worse.
 - [asynchronous-signing](asynchronous-signing.md): the signer as a service, replies that arrive late, and the key's other uses.
 - [simulator-seeds](simulator-seeds.md): scenarios judged over many seeds, narrow links, and an adversary of the locking rules.
 - [typescript-payment-records](typescript-payment-records.md): bursts of payments and distant nodes in the TypeScript client, and what the model of version 6 found.
