@@ -179,6 +179,18 @@ The last row mostly changes the adversary. Traces showed that the failed rounds 
 
 If every assigned owner ignores all origins, the proposers' lanes gave a p99 of 1.9 s at 100 tx/s.
 
+An independent reading found five more attacks, each of which succeeded in a test:
+
+| Attack | Effect | Change |
+|---|---|---|
+| Validators repeat requests | Two can use up a holder's budget. With three, it answered none of 10 requests of a correct validator | A reserved rate for each validator |
+| A standby falsifies its stamps in three terms | It outvoted the correct lanes with 7 s of queueing, which every relay reports to every owner | One sample for each region |
+| An owner echoes far ahead, and releases a batch for each block | The origin never left it within the term | Only scarce capacity excuses a wait. Counting only full blocks as scarce raised the failures of `TestBlocksAdaptToTheSlowLinkOfANeededValidator` from 1 of 40 seeds to 22 of 48, so a failed round counts too |
+| Invented tips or ranges | One message made later pulls serial | Limits for each demand and each reporter |
+| Owners send the proposer 200 or 1,000 batches that nobody else has | About 10 failed rounds in 30 s, and a suspended correct proposer on 7 of 8 runs | A suspicion that outlasts the term, and no report. 2 to 6 heights still fail in 24 s |
+
+The last one remains because a proposer has no evidence that others hold a batch. Acknowledgements in the next batch's header would give it, at the cost of a round trip. Two colluding validators can now also avoid the report of a failed turn.
+
 ## Congestion over TCP
 
 The simulator showed 90% of a narrow link as goodput. Whole nodes over TCP collapsed. These runs shared 11 or 3 cores with other programs, with about one thread of each validator waiting for a core, so they show causes and not capacities. Each is one run of 20 to 25 s.

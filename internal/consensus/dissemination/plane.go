@@ -55,6 +55,8 @@ type DataPlane interface {
 	GetStatus() Status
 	// CanShrink reports whether a smaller block than the proposer's at the current height would take much less local work.
 	CanShrink(proposerIndex uint16) bool
+	// IsBlockWithheld reports whether another validator than the proposer has withheld a part of this round's block.
+	IsBlockWithheld() bool
 }
 
 // Height describes the height that is being decided.

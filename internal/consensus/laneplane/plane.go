@@ -255,6 +255,9 @@ func (p *Plane) GetStatus() dissemination.Status {
 	return status
 }
 
+// IsBlockWithheld implements dissemination.DataPlane.
+func (p *Plane) IsBlockWithheld() bool { return p.core.HasWithheldRanges() }
+
 // CanShrink implements dissemination.DataPlane.
 func (p *Plane) CanShrink(proposerIndex uint16) bool {
 	return p.blockLimit.canShrink(p.core.CountUnits(p.Current.At(int(proposerIndex)).Key()))

@@ -137,10 +137,12 @@ func (c *collector) walkRange(now time.Duration, pending *demand, index int) eff
 func (c *collector) requireBatches(now time.Duration, pending *demand, held *lane, walk *chainWalk, named wire.Range) effect.List {
 	effects := c.repairer.addDemandedGap(now, held, walk.next, pending)
 	walk.scanned = min(walk.scanned, walk.next.Sequence)
-	for walk.scanned > named.Sequence-uint32(named.Count)+1 && walk.scanned+maxScanLength > walk.next.Sequence && !c.repairer.isFull() {
+	freeCount := c.repairer.countFreeGaps(pending)
+	for walk.scanned > named.Sequence-uint32(named.Count)+1 && walk.scanned+maxScanLength > walk.next.Sequence && freeCount > 0 {
 		walk.scanned--
 		if request := (wire.BatchRequest{Position: held.getPosition(walk.scanned)}); held.findBatch(request) == nil {
 			effects.Add(c.repairer.addDemandedGap(now, held, request, pending)...)
+			freeCount--
 		}
 	}
 	return effects

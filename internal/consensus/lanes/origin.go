@@ -17,6 +17,10 @@ const (
 	// A correct lane commits a transaction within minCommitCount blocks plus those of commitTimeout.
 	minCommitCount = 3
 	commitTimeout  = time.Second
+	// A block counts as full from this node's block limit over fullBlockDivisor, because the proposers' limits differ.
+	fullBlockDivisor = 4
+	// After a failed round, the proposers' limits may be far below this node's for recoveryCommitCount blocks.
+	recoveryCommitCount = 16
 )
 
 // entry is a transaction that this node admitted. It is in one queue, in one route, or done.
@@ -58,6 +62,8 @@ type origin struct {
 	echoDelay time.Duration
 	// echoedByRegion outlasts a term, so that a busy origin keeps its credit at a hand-over.
 	echoedByRegion [MaxRegions]meter
+	// Capacity counts as scarce until the commit count scarceUntil.
+	scarceUntil uint64
 }
 
 func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPriority bool) {
@@ -114,6 +120,17 @@ func (o *origin) dropIfDone(checked *entry, timeMs uint64) bool {
 	return checked.isDone
 }
 
+// isAwaitingCapacity reports whether blocks take from the chain that holds sent while capacity is scarce, so that a second copy would
+// only reduce it. Progress of the lane alone shows nothing: an owner can echo far ahead, and release one earlier batch for each block.
+func (o *origin) isAwaitingCapacity(sent *entry) bool {
+	commitCount := o.store.commitCount
+	return sent.lane != nil && sent.sequence <= sent.lane.contiguous && commitCount-sent.lane.settledAt < minCommitCount && commitCount < o.scarceUntil
+}
+
+func (o *origin) recordScarcity(commitCount uint64) {
+	o.scarceUntil = max(o.scarceUntil, o.store.commitCount+commitCount)
+}
+
 // finishHeight removes what block committed, and queues again what its lanes will not deliver.
 func (o *origin) finishHeight(now time.Duration, block Commit) {
 	for index := 0; index < len(block.Transactions) && len(o.pending) > 0; index++ {
@@ -129,13 +146,15 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 	if o.store.queueing > neutralDelay {
 		maxCommits *= 2
 	}
+	if fullBlockDivisor*flowcontrol.CountUnits(block.Transactions...) >= o.store.window.blockLimit {
+		o.recordScarcity(minCommitCount)
+	}
 	for _, used := range o.routes {
 		used.entries = slices.DeleteFunc(used.entries, func(sent *entry) bool { return o.dropIfDone(sent, block.TimeMs) })
 		// An exclusion is the proposer's doing, or a client's, and so does not count against the owner.
 		o.requeueEntries(used, func(sent *entry) bool { return sent.lane != nil && sent.sequence <= sent.lane.settled })
-		// While blocks take from a lane, its batches wait only for capacity, which a second copy would reduce.
 		o.abandonEntries(now, used, func(sent *entry) bool {
-			return o.store.commitCount-sent.sentAt >= maxCommits && (sent.lane == nil || o.store.commitCount-sent.lane.settledAt >= minCommitCount)
+			return o.store.commitCount-sent.sentAt >= maxCommits && !o.isAwaitingCapacity(sent)
 		})
 	}
 	assertInvariant((o.pendingUnits == 0) == (len(o.pending) == 0), "%d transactions are pending with %d units", len(o.pending), o.pendingUnits)

@@ -50,11 +50,12 @@ func NewPlane(now time.Duration, config Config) *Plane {
 		ownerships: map[ownershipID]*ownership{}, laneByID: map[wire.LaneID]*lane{}, proposerUntil: map[protocol.PublicKey]time.Duration{},
 	}
 	p.repairer = &repairer{
-		store: p.store, delay: minRepairDelay, repliedTo: map[protocol.PublicKey]*meter{}, silentUntil: map[protocol.PublicKey]time.Duration{},
+		store: p.store, delay: minRepairDelay, repliedTo: map[protocol.PublicKey]*replyAccount{},
+		silentUntil: map[protocol.PublicKey]time.Duration{}, reportedCounts: map[protocol.PublicKey]int{},
 	}
 	p.verifier = &verifier{store: p.store}
 	p.collector = &collector{store: p.store, repairer: p.repairer, verifier: p.verifier, excessSizes: map[Source]int{}}
-	p.selector = &selector{store: p.store, reports: map[protocol.PublicKey][]wire.Position{}}
+	p.selector = &selector{store: p.store, reports: map[protocol.PublicKey][]wire.Position{}, suspicions: map[protocol.PublicKey]suspicion{}}
 	p.origin = &origin{store: p.store, pending: map[protocol.TransactionID]*entry{}}
 	return p
 }
@@ -265,8 +266,12 @@ func (p *Plane) VerifyNow(now time.Duration) effect.List {
 	return p.verifier.advance(now)
 }
 
-// EnterRound forgets the ranges of the failed round.
-func (p *Plane) EnterRound() { p.collector.dropDemands() }
+// EnterRound forgets the ranges of the failed round, and suspects the owners that withheld them.
+func (p *Plane) EnterRound() {
+	p.selector.suspectOwners(p.collector.listWithholders())
+	p.collector.dropDemands()
+	p.origin.recordScarcity(recoveryCommitCount)
+}
 
 // FinishHeight frees the windows of what block has committed.
 func (p *Plane) FinishHeight(now time.Duration, block Commit) (effects effect.List) {

@@ -28,8 +28,12 @@ const (
 	maxLaneRequests = 48
 	// maxScanLength bounds the gaps of a lane or a range. A faulty validator may imply thousands of batches that do not exist.
 	maxScanLength = 64
-	// Beyond maxGaps, a range records only the gap at which its walk has stopped.
-	maxGaps = 1024
+	// Beyond maxGaps of one demand, its ranges record only the gaps at which their walks have stopped. All tips together cause
+	// no more, and those of one validator maxReportedGaps in a height. Invented batches therefore delay no other demand.
+	maxGaps         = 512
+	maxReportedGaps = 2 * maxLaneRequests
+	// cycleLength attempts ask each kind of holder once.
+	cycleLength = 5
 	// retryDelay follows a refusal, once for each earlier attempt.
 	retryDelay = 10 * time.Millisecond
 	// replyTimeout is added to a round trip and the repair delay.
@@ -56,6 +60,13 @@ type gap struct {
 	isAwaited bool
 }
 
+// replyAccount is what one validator has received in replies.
+type replyAccount struct {
+	meter
+	// reservedAt is when its reserved rate permits the next reply.
+	reservedAt time.Duration
+}
+
 // repairer pulls each missing batch from one peer at a time, and answers the requests of others.
 type repairer struct {
 	store *store
@@ -65,9 +76,11 @@ type repairer struct {
 	delay time.Duration
 	// replied counts the units of all recent replies, and repliedTo those to each validator.
 	replied     meter
-	repliedTo   map[protocol.PublicKey]*meter
+	repliedTo   map[protocol.PublicKey]*replyAccount
 	silentUntil map[protocol.PublicKey]time.Duration
 	isSuspended bool
+	// reportedCounts holds the gaps that the tips of each validator have opened at this height.
+	reportedCounts map[protocol.PublicKey]int
 }
 
 // SuspendRepairs stops or resumes the requests for missing batches. A node that downloads blocks gets those batches in blocks. Its
@@ -95,7 +108,16 @@ func (r *repairer) getDelay() time.Duration {
 	return max(r.delay, min(queueingFactor*(r.store.queueing-boostDelay), maxQueueingDelay))
 }
 
-func (r *repairer) isFull() bool { return len(r.gaps) >= maxGaps }
+// countFreeGaps returns how many more gaps requiredBy may open. nil stands for the tips.
+func (r *repairer) countFreeGaps(requiredBy *demand) int {
+	count := maxGaps
+	for _, missing := range r.gaps {
+		if missing.demand == requiredBy && (requiredBy != nil || missing.reporter != protocol.PublicKey{}) {
+			count--
+		}
+	}
+	return count
+}
 
 // openGap returns the gap of request. A new one is due after the delay, which the caller must schedule.
 func (r *repairer) openGap(now time.Duration, held *lane, request wire.BatchRequest) *gap {
@@ -118,11 +140,17 @@ func (r *repairer) addDemandedGap(now time.Duration, held *lane, request wire.Ba
 
 // pullTip records the gaps that keep held from a tip that reporter claims, at most maxLaneRequests at a time.
 func (r *repairer) pullTip(now time.Duration, held *lane, sequence uint32, reporter protocol.PublicKey) (effects effect.List) {
-	for next := held.highest + 1; next <= min(sequence, held.contiguous+maxLaneRequests) && !r.isFull(); next++ {
+	if sequence <= held.highest || r.reportedCounts[reporter] >= maxReportedGaps {
+		return nil
+	}
+	previousCount := len(r.gaps)
+	maxCount := previousCount + min(r.countFreeGaps(nil), maxReportedGaps-r.reportedCounts[reporter])
+	for next := held.highest + 1; next <= min(sequence, held.contiguous+maxLaneRequests) && len(r.gaps) < maxCount; next++ {
 		missing := r.openGap(now, held, wire.BatchRequest{Position: held.getPosition(next)})
 		missing.reporter = reporter
 		effects.Add(r.timer.schedule(missing.dueAt)...)
 	}
+	r.reportedCounts[reporter] += len(r.gaps) - previousCount
 	return effects
 }
 
@@ -159,7 +187,10 @@ func (r *repairer) recordBatch(wasRequested bool) {
 
 // dropObsolete forgets the proposals of a committed height, and the gaps that no later proposal can need.
 func (r *repairer) dropObsolete(now time.Duration) {
-	maps.DeleteFunc(r.repliedTo, func(_ protocol.PublicKey, replied *meter) bool { return now >= replied.updatedAt+4*replyPeriod })
+	maps.DeleteFunc(r.repliedTo, func(_ protocol.PublicKey, account *replyAccount) bool {
+		return now >= max(account.updatedAt+4*replyPeriod, account.reservedAt)
+	})
+	clear(r.reportedCounts)
 	maps.DeleteFunc(r.silentUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
 	r.gaps = slices.DeleteFunc(r.gaps, func(missing *gap) bool {
 		missing.demand, missing.Hash = nil, protocol.Hash{}
@@ -171,7 +202,9 @@ func (r *repairer) isNeeded(missing *gap) bool {
 	if missing.lane.findBatch(missing.BatchRequest) != nil || r.store.laneByID[missing.Lane] != missing.lane {
 		return false
 	}
-	return missing.isDemanded() || (!missing.lane.ownership.isFaulty && missing.lane.isInSpan(missing.Sequence))
+	// No signature shows that a batch beyond the highest exists, so it is given up once each kind of holder has failed.
+	isInvented := missing.Sequence > missing.lane.highest && missing.attemptCount > cycleLength
+	return missing.isDemanded() || (!missing.lane.ownership.isFaulty && missing.lane.isInSpan(missing.Sequence) && !isInvented)
 }
 
 func (r *repairer) advance(now time.Duration) (effects effect.List) {
@@ -210,7 +243,6 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 // chooseHolder cycles through the nearest other region, the validator that must have the batch, the own region, the
 // owner and a further region. The first gap usually means a failed relay, so this node's neighbors lack the batch too.
 func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.PublicKey {
-	const cycleLength = 5
 	layout, peers := missing.lane.ownership.layout, r.store.config.Peers
 	source := cmp.Or(missing.reporter, missing.lane.ownership.getKey())
 	if missing.isDemanded() {
@@ -275,23 +307,29 @@ func (r *repairer) handleUnavailable(now time.Duration, sender protocol.PublicKe
 	return effects
 }
 
-// serveRequest keeps all replies within the committed rate, and those to one validator within half
-// of it. Requests therefore at most double a holder's traffic, and one peer cannot use the whole budget.
+// serveRequest shares a budget of the committed rate among all validators, of which one may use half. Two faulty
+// ones can exhaust it at every holder, so an equal part of a second such budget is reserved for each validator.
 func (r *repairer) serveRequest(now time.Duration, sender protocol.PublicKey, request wire.BatchRequest) effect.List {
 	held := r.store.laneByID[request.Lane]
 	if held == nil {
 		return effect.SendTo(wire.BatchUnavailable{Position: request.Position}, sender)
 	}
 	if r.repliedTo[sender] == nil {
-		r.repliedTo[sender] = new(meter)
+		r.repliedTo[sender] = new(replyAccount)
 	}
 	batch, repliedTo, budget := held.findBatch(request), r.repliedTo[sender], r.store.window.sendRate*replyPeriod.Seconds()
 	r.replied.add(now, replyPeriod, 0)
 	repliedTo.add(now, replyPeriod, 0)
-	if batch == nil || r.replied.sum >= budget || repliedTo.sum >= budget/2 {
+	isExhausted := r.replied.sum >= budget
+	if batch == nil || repliedTo.sum >= budget/2 || (isExhausted && now < repliedTo.reservedAt) {
 		return effect.SendTo(wire.BatchUnavailable{Position: request.Position}, sender)
 	}
-	r.replied.add(now, replyPeriod, batch.units)
+	if isExhausted {
+		reservedRate := r.store.window.sendRate / float64(held.ownership.layout.validators.Len())
+		repliedTo.reservedAt = now + time.Duration(float64(batch.units)/reservedRate*float64(time.Second))
+	} else {
+		r.replied.add(now, replyPeriod, batch.units)
+	}
 	repliedTo.add(now, replyPeriod, batch.units)
 	return effect.SendTo(batch.createMessage(sendqueue.PriorityRepair), sender)
 }

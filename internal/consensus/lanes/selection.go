@@ -29,7 +29,8 @@ type SelectionLimits struct {
 type selector struct {
 	store *store
 	// reports holds the tips that each validator last reported at this height.
-	reports map[protocol.PublicKey][]wire.Position
+	reports    map[protocol.PublicKey][]wire.Position
+	suspicions map[protocol.PublicKey]suspicion
 }
 
 // listProposable returns the lanes with a batch to propose. The first rotates, so that no limit starves a lane.
@@ -86,7 +87,7 @@ func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize 
 	ranges, lastSequences := make(wire.Ranges, len(lanes)), make([]uint32, len(lanes))
 	for index, held := range lanes {
 		ranges[index], lastSequences[index] = startRange(held, earlier), held.contiguous
-		if owned := held.ownership; (limits.RequiresReports || owned.isWithheld()) && owned.getKey() != s.store.self {
+		if owned := held.ownership; (limits.RequiresReports || owned.isWithheld() || s.isSuspect(owned.getKey())) && owned.getKey() != s.store.self {
 			lastSequences[index] = min(held.contiguous, s.findMajorityTip(held, limits.Validators))
 		}
 	}

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -51,13 +52,16 @@ func (m *transitMeter) recordBatch(now time.Duration, cutAtMs uint32, detour tim
 	m.recordDelay(transit - m.minTransit - detour)
 }
 
-// measureQueueing returns how long batches are queued before they reach this node. An owner can falsify only its own lanes.
+// measureQueueing returns how long batches are queued before they reach this node. An owner can falsify its stamps, and
+// a standby can open a lane in every open term. Each region therefore counts once, with the least delay of its lanes.
 func (s *store) measureQueueing(now time.Duration) time.Duration {
-	var delays []time.Duration
+	const unmeasured = time.Duration(math.MaxInt64)
+	delays := slices.Repeat([]time.Duration{unmeasured}, MaxRegions)
 	for _, held := range s.lanes {
 		if held == held.ownership.newest && now < held.transit.sampledAt+transitTimeout && len(held.transit.delays) >= delaySampleCount/3 {
-			delays = append(delays, held.transit.median)
+			region := held.ownership.getRegion()
+			delays[region] = min(delays[region], held.transit.median)
 		}
 	}
-	return findLowerMedian(delays)
+	return findLowerMedian(slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay == unmeasured }))
 }

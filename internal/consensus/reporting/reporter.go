@@ -55,6 +55,8 @@ type Turn struct {
 	GuaranteedCount int
 	// HasExclusions means that correct proposers omit disputed transactions.
 	HasExclusions bool
+	// IsWithheld means that the block waited for batches that another validator had sent to few but the proposer.
+	IsWithheld bool
 	// Head is the committed block.
 	Head *chain.Head
 }
@@ -145,6 +147,7 @@ func (r *Reporter) HandleCommit(turn Turn) (effects effect.List) {
 	case turn.Proposer == nil || r.current.Height() == r.unalignedHeight:
 	case isLate && (r.current.HasBareQuorum() || turn.PrevoteDelay <= minLateProposalDelay):
 		// The other voters, or the paths to them, determine turn.Duration.
+	case isLate && turn.IsWithheld && turn.ProposalDelay <= minLateProposalDelay:
 	case isLate:
 		effects = r.recordFailure(turn.Proposer, "late_block", turn.WasResponsive && turn.ProposalDelay > minLateProposalDelay+2*turn.ExecutionDuration)
 	case r.hasOmissions(turn):

@@ -187,6 +187,9 @@ func (p *Plane) GetStatus() dissemination.Status {
 	return status
 }
 
+// IsBlockWithheld is false, because every segment is the proposer's own.
+func (*Plane) IsBlockWithheld() bool { return false }
+
 // CanShrink implements dissemination.DataPlane.
 func (p *Plane) CanShrink(proposerIndex uint16) bool {
 	return p.flow.CanShrink(p.receiver.CountUnits(proposerIndex))

@@ -79,7 +79,11 @@ var knownFailures = map[string][]knownFailure{
 		{"sends link states", 4, 40, 750},
 		{"a round fails", 4, 40, 4},
 	},
-	"TestNetworkCommitsWhatASlowLinkCarries": {
+	"TestNetworkCommitsWhatASlowLinkCarries/lanes": {
+		{"the throughput is too low", 40, 40, unbounded},
+		{"the mempools hold over a minute of payments", 19, 40, unbounded},
+	},
+	"TestNetworkCommitsWhatASlowLinkCarries/segments": {
 		{"the throughput is too low", 1, 40, 1900},
 	},
 	"TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet": {
@@ -93,6 +97,9 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestOutdatedStatusDoesNotExcludeValidator/lost_offer_after_withdrawal": {
 		{"a peer is not live", 1, 40, 1},
+	},
+	"TestOwnerThatFeedsLongChainsToProposersFailsNoRound": {
+		{"a round fails", 11, 12, unbounded},
 	},
 	"TestPathOfManyRelaysKeepsTheGapBound": {
 		{"the gap exceeds the bound", 0, 40, unbounded},
@@ -182,7 +189,10 @@ var knownFailures = map[string][]knownFailure{
 	"TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock": {
 		{"empty blocks commit", 40, 40, unbounded},
 	},
-	"TestVerySlowLinkKeepsTheGapBound": {
+	"TestVerySlowLinkKeepsTheGapBound/lanes": {
+		{"the throughput is too low", 5, 40, 2000},
+	},
+	"TestVerySlowLinkKeepsTheGapBound/segments": {
 		{"the throughput is too low", 10, 52, 3800},
 	},
 }

@@ -46,9 +46,15 @@ func offerLoadOverSlowLink(t *seededTest, validatorCount int, timePerByte time.D
 	return load
 }
 
+func runOnBothPlanes(t *testing.T, scenario func(*seededTest)) {
+	t.Parallel()
+	runCaseOnSeeds(t, "segments", useSegments(scenario))
+	runCaseOnSeeds(t, "lanes", scenario)
+}
+
 // A link of 1 Mbit/s carries about 600 tx/s, because each of the two other validators sends every segment.
 func TestNetworkCommitsWhatASlowLinkCarries(t *testing.T) {
-	runOnSeeds(t, useSegments(func(t *seededTest) {
+	runOnBothPlanes(t, func(t *seededTest) {
 		const period, minRatePerSecond = 20 * time.Second, 350
 		load := offerLoadOverSlowLink(t, 4, 8*time.Microsecond)
 		s := load.simulation
@@ -62,16 +68,16 @@ func TestNetworkCommitsWhatASlowLinkCarries(t *testing.T) {
 		t.requireNoViolation(s.result)
 		require.Positive(t, load.refusedCount)
 		require.Less(t, len(load.pending), 60*minRatePerSecond, "the mempools hold over a minute of payments")
-	}))
+	})
 }
 
 // At 0.5 Mbit/s even the smallest blocks fail at first, which raises the timeouts.
 func TestVerySlowLinkKeepsTheGapBound(t *testing.T) {
-	runOnSeeds(t, useSegments(func(t *seededTest) {
+	runOnBothPlanes(t, func(t *seededTest) {
 		load := offerLoadOverSlowLink(t, 4, 16*time.Microsecond)
 		earlierCount := len(load.settled)
 
 		require.LessOrEqual(t, measureLongestGap(load.simulation, 80*time.Second), maxBlockGap)
 		requireLess(t, 4000, len(load.settled)-earlierCount, "the throughput is too low")
-	}))
+	})
 }
