@@ -12,10 +12,10 @@ The figures are from `7bd82484` or `1447bd05`, on seeds 0 to 3 unless a count is
 
 | Test | Verdict | Cause | Suggested fix |
 |---|---|---|---|
-| `TestFaultyValidatorsSuspendNoCorrectOne`, `send_to_subset` | **A correct proposer is suspended** on 2 of 40 seeds, and a correct validator pauses its turns on 28. At version 5, neither occurs on 40 | Confirmed: the suspensions follow reports of `omitted_transactions`. On seed 3, the proposer lacked early batches of two lanes, asked the same peers repeatedly, and proposed an empty block. Why validators pause is not traced | See [the failed repair](#a-repair-that-failed) |
+| `TestFaultyValidatorsSuspendNoCorrectOne`, `send_to_subset` | **A correct proposer is suspended** on 2 of 40 seeds, and a correct validator pauses its turns on 28. On `b354b75a`, the counts are 1 and 31. At version 5, neither occurs on 40. The test fails at a pause first, which can hide a suspension | Confirmed: the suspensions follow reports of `omitted_transactions`. On seed 3, the proposer lacked early batches of two lanes, asked the same peers repeatedly, and proposed an empty block. Why validators pause is not traced | See [the failed repair](#a-repair-that-failed) |
 | `TestFloodOfOneForwarderDelaysNoOther` | A correct node refuses up to 6% of 3,000 tx/s on 6 of 12 seeds, with a p99 of up to 2.2 s. Version 5 refuses none, with up to 1.4 s | Confirmed: the time to receive the flood. Without the flood, or with `ingressTimePerByte` at zero, 12 seeds refuse none. Suspected: a flooded owner echoes late, and the origin takes a wait of `minWait` for overload | Let the origin try a standby before it limits admission. Limit each peer's inbound bytes |
-| `TestFloodOfMoreThanABlockDisplacesNoPayment` | Up to 1,200 refusals, in three of eight runs | Suspected: the same, because the flood is | The same |
-| `TestBacklogOfAnOutageSettlesWithoutRefusals` | 9,200 to 12,300 payments are refused in an outage of 20 s | [Known](data-plane.md#what-remains), not examined again: the backlog may hold `faultDuration`, 3 s, of traffic | Let that allowance grow while no block commits |
+| `TestFloodOfMoreThanABlockDisplacesNoPayment` | Up to 1,200 refusals, in three of eight runs | Suspected: the same cause, because it uses the same flood | The same |
+| `TestBacklogOfAnOutageSettlesWithoutRefusals` | On `b354b75a`, 7,000 to 11,100 payments are refused in an outage of 20 s | [Known](data-plane.md#what-remains), not examined again: the backlog may hold `faultDuration`, 3 s, of traffic | Let that allowance grow while no block commits |
 | `TestSlowQuorumKeepsItsThroughput` | 5 to 9% are refused | [Known](data-plane.md#what-remains), not examined again: long paths count as queueing | None new |
 | `TestTransactionsKeepSettlingUnderOverload` | Mixed. On seed 1, the first payment settles 6.2 s after the outage, against at most 0.7 s with segments. Seeds 0 and 3 fail because the backlog drains within 5 s | Confirmed: on seed 1, two heights end with an empty block of round 2, the second after a gap of 4 s. Suspected: the first proposals are too large to execute in time | Begin with small blocks after an outage. Raise the scenario's cost for lanes |
 
