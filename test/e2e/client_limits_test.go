@@ -68,6 +68,10 @@ func TestFailingTransfersAreLimitedAndAttributedWhileValidPaymentsPass(t *testin
 	require.NoError(t, err)
 	_, err = ledger.Submit(t.Context(), freeze)
 	require.NoError(t, err)
+	// A receipt precedes the node's commit, and until then admission cannot foresee these failures. A read waits for it.
+	balance, err := ledger.GetBalance(t.Context(), frozen.PublicKey().Address(), 0)
+	require.NoError(t, err)
+	require.True(t, balance.IsFrozen)
 
 	startedAt := time.Now()
 	waitForFlood := startTransfers(t, ledger, frozen, floodCount, protocol.NewAmount(1))
