@@ -225,6 +225,8 @@ type blockedNode struct {
 }
 
 func (n blockedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	// A stream's requests are admitted concurrently, and each value of resume is for the earliest.
+	options.Sequencer.WaitForEarlierBatches()
 	if <-n.resume {
 		panic("test")
 	}
