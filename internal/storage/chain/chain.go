@@ -41,7 +41,7 @@ type Chain struct {
 	// mutex makes the head and the store's latest view change together.
 	mutex    sync.RWMutex
 	head     *Head
-	retained retainedUpdates
+	retained []retainedUpdate
 
 	// executions holds the weight of each running execution, as its share of computeBudget.
 	executions    *semaphore.Weighted
@@ -158,7 +158,7 @@ func (c *Chain) advanceHead(executed *Executed, update *state.Update, head *Head
 	if err := c.store.CommitBlocks(update, int(head.Header.Height-c.head.Header.Height)); err != nil {
 		return fmt.Errorf("apply height %d to the state: %w", head.Header.Height, err)
 	}
-	c.retained = retainedUpdates{}
+	c.keepChildUpdates(head)
 	executed.uncommitted.Store(nil)
 	if latest := c.latestPrefix.Load(); latest != nil && (latest.parent.Hash != head.Hash || !latest.isStagedOn(update)) {
 		c.latestPrefix.Store(nil)

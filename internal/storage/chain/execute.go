@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -51,11 +52,16 @@ func (e *Executed) Block() *protocol.Block {
 
 // Execute computes the child of parent that input describes, and changes
 // nothing. It does not check transaction signatures. An input that the rules or
-// replay protection forbid gives rules.ErrInvalidBlock.
+// replay protection forbid gives rules.ErrInvalidBlock. parent is the head, or a pending child of it.
 func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, err error) {
 	head, view := c.AcquireView()
 	defer view.Release()
-	if head != parent {
+	switch {
+	case parent.Hash == head.Hash:
+		parent = head
+	case parent.isPendingChildOf(head) && parent.uncommitted.update.IsStagedOn(view):
+		view = parent.uncommitted.update.NextView()
+	default:
 		return nil, ErrStaleParent
 	}
 	input.Parent = parent.Header
@@ -96,7 +102,7 @@ func (c *Chain) executeRemainder(reserved *reservation, parent *Head, view *stat
 	executed = &Executed{Transactions: input.Transactions, EarlyCount: start.execution.Len()}
 	remainder := input.Transactions[executed.EarlyCount:]
 	return executed, parallel.RunTasks(isLarge(remainder), func() error {
-		return c.checkUncommitted(remainder, input)
+		return cmp.Or(parent.uncommitted.checkAbsent(remainder), c.checkUncommitted(remainder, input))
 	}, func() (err error) {
 		executed.stagedChanges, err = start.stageChanges(reserved, remainder, func(openReader rules.OpenReaderFunc) (_ *rules.Changes, err error) {
 			if executed.Execution, err = start.execution.Finish(openReader, input); err != nil {

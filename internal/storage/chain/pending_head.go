@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"fmt"
 	"sync/atomic"
 
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
@@ -17,7 +19,7 @@ type uncommittedBlock struct {
 }
 
 // NewPendingHead returns the head after a commit of e, without a certificate, or nil
-// if e is committed or its update is discarded. It is valid only as the parent in ExecuteAhead.
+// if e is committed or its update is discarded. It is valid only as the parent of an execution.
 func (e *Executed) NewPendingHead() *Head {
 	uncommitted := e.uncommitted.Load()
 	if uncommitted == nil {
@@ -31,7 +33,11 @@ func (h *Head) canBecome(other *Head) bool {
 	if other.uncommitted != nil && other.uncommitted.isDiscarded.Load() {
 		return false
 	}
-	return other.Hash == h.Hash || other.uncommitted != nil && other.Header.ParentHash == h.Hash
+	return other.Hash == h.Hash || other.isPendingChildOf(h)
+}
+
+func (h *Head) isPendingChildOf(parent *Head) bool {
+	return h.uncommitted != nil && h.Header.ParentHash == parent.Hash
 }
 
 // containsID reports whether the block holds the transaction. b may be nil.
@@ -41,4 +47,14 @@ func (b *uncommittedBlock) containsID(id protocol.TransactionID) bool {
 	}
 	_, isIncluded := b.digests.FindIndex(new(id.Digest()))
 	return isIncluded
+}
+
+// checkAbsent is the replay protection against the block, which the block log does not hold yet. b may be nil.
+func (b *uncommittedBlock) checkAbsent(transactions protocol.Transactions) error {
+	for index := 0; b != nil && index < len(transactions); index++ {
+		if id := transactions[index].ID(); b.containsID(id) {
+			return fmt.Errorf("%w: transaction %s is in the parent block", rules.ErrInvalidBlock, id)
+		}
+	}
+	return nil
 }

@@ -3,9 +3,11 @@ package chain
 import (
 	"context"
 	"errors"
+	"slices"
 	"weak"
 
 	"nerova.example/ledger/internal/platform/memorybudget"
+	"nerova.example/ledger/protocol"
 )
 
 // journal/memory-budget.md has the measurements behind these values.
@@ -56,49 +58,89 @@ func (r *reservation) acquireMemory(start *prefix, keyCount int) error {
 	}
 	if r.weight = weight; !c.executions.TryAcquire(weight) {
 		_ = c.executions.Acquire(context.Background(), weight) // Only the end of the context is an error.
-		if c.Head().Hash != start.parent.Hash {
+		if head := c.Head(); head.Hash != start.parent.Hash && !start.parent.isPendingChildOf(head) {
 			return ErrStaleParent
 		}
 	}
 	unusedPrefixSize := max(0, c.latestPrefix.Load().getUpdateSize()-start.getUpdateSize())
 	if !c.hasUpdatesWithin(budget - size - unusedPrefixSize) {
-		c.discardUpdates()
+		c.discardUpdates(start.parent.Hash)
 	}
 	return nil
 }
 
 func (r *reservation) release() { r.chain.executions.Release(r.weight) }
 
-// retainedUpdates are the executions since the last commit that may still hold their update.
-type retainedUpdates struct {
-	blocks []weak.Pointer[Executed]
-	size   int64
+// retainedUpdate is an execution of a child or a grandchild of the head that may still hold its update.
+type retainedUpdate struct {
+	block weak.Pointer[Executed]
+	size  int64
 }
 
 func (c *Chain) retainUpdate(executed *Executed, size int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if executed.Header.ParentHash == c.head.Hash {
-		c.retained = retainedUpdates{append(c.retained.blocks, weak.Make(executed)), c.retained.size + size}
+	if executed.Header.Height > c.head.Header.Height+1 || c.canCommitNext(c.head, executed) {
+		c.retained = append(c.retained, retainedUpdate{weak.Make(executed), size})
+	} else {
+		executed.discardUpdate()
 	}
+}
+
+// canCommitNext reports whether the update of executed is staged on the store's latest view, which is that of head.
+// A child of a pending head is not if another execution of its parent was committed. The caller holds c.mutex.
+func (c *Chain) canCommitNext(head *Head, executed *Executed) bool {
+	view := c.store.AcquireView()
+	defer view.Release()
+	uncommitted := executed.uncommitted.Load()
+	return executed.Header.ParentHash == head.Hash && uncommitted != nil && uncommitted.update.IsStagedOn(view)
+}
+
+// keepChildUpdates follows the commit of head, and forgets all updates but those that can be committed next. The caller holds c.mutex.
+func (c *Chain) keepChildUpdates(head *Head) {
+	c.retained = slices.DeleteFunc(c.retained, func(retained retainedUpdate) bool {
+		executed := retained.block.Value()
+		if executed == nil || executed.Header.Height <= head.Header.Height {
+			return true
+		}
+		if c.canCommitNext(head, executed) {
+			return false
+		}
+		executed.discardUpdate()
+		return true
+	})
 }
 
 func (c *Chain) hasUpdatesWithin(maxSize int64) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.retained.size <= maxSize
+	var size int64
+	for _, retained := range c.retained {
+		size += retained.size
+	}
+	return size <= maxSize
 }
 
-// discardUpdates frees all uncommitted updates, and the prefix, which may be staged on one.
-// Commit executes such a block again.
-func (c *Chain) discardUpdates() {
+// discardUpdates frees the uncommitted updates, and the prefix, which may be staged on one. Commit executes such a
+// block again. The block with parentHash keeps its update, which the caller's execution reads and so could not free.
+func (c *Chain) discardUpdates(parentHash protocol.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, block := range c.retained.blocks {
-		if executed := block.Value(); executed != nil {
-			executed.uncommitted.Swap(nil).isDiscarded.Store(true)
+	c.retained = slices.DeleteFunc(c.retained, func(retained retainedUpdate) bool {
+		executed := retained.block.Value()
+		if executed != nil && executed.Hash == parentHash {
+			return false
 		}
-	}
-	c.retained = retainedUpdates{}
+		if executed != nil {
+			executed.discardUpdate()
+		}
+		return true
+	})
 	c.latestPrefix.Store(nil)
+}
+
+func (e *Executed) discardUpdate() {
+	if uncommitted := e.uncommitted.Swap(nil); uncommitted != nil {
+		uncommitted.isDiscarded.Store(true)
+	}
 }

@@ -49,7 +49,7 @@ func TestNothingIsStagedOnADiscardedUpdate(t *testing.T) {
 	transfers := f.signTransfers(1, 2, 3)
 	first := f.executeCandidate(transfers[0])
 	pending := first.NewPendingHead()
-	f.discardUpdates()
+	f.discardUpdates(f.Head().Hash)
 	require.Zero(t, f.ExecuteAhead(pending, first.Header.TimeMs+1, transfers[1:], true))
 	f.commitExecuted(first)
 	require.Zero(t, f.ExecuteAhead(pending, first.Header.TimeMs+1, transfers[1:], true))

@@ -75,7 +75,7 @@ func (s *Store) Commit(update *Update) error { return s.CommitBlocks(update, 1) 
 func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if update.base.height != s.latest.height || update.base.root != s.latest.root {
+	if !update.IsStagedOn(s.latest) {
 		return fmt.Errorf("update is staged on height %d, not on the latest view at height %d", update.base.height, s.latest.height)
 	}
 	s.backlog.pageCount += update.pageCount

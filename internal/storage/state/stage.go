@@ -30,6 +30,11 @@ type Update struct {
 // Root returns the state root after the update.
 func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
 
+// IsStagedOn reports whether the update can be committed while view is the latest.
+func (u *Update) IsStagedOn(view *View) bool {
+	return u.base.height == view.height && u.base.root == view.root
+}
+
 // View returns the state after the update, on which further writes of the same block can be
 // staged. Committing their update commits this one too. The view is not released. It may be used
 // only while the committed view below it is acquired.
