@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,6 +30,7 @@ func writePhaseTable(w io.Writer, report *devnet.Report) {
 	t.writeRequestRows()
 	t.writeHeightRows()
 	t.writeResourceRows()
+	t.writeLimitRows()
 	if limit := t.Limit; limit != nil {
 		fmt.Fprintf(w, "\nThe limit counts three one-way delays (median round trip %.1f ms) and three fsyncs (%.2f ms), but no computing or bandwidth.\n"+
 			"A request's limit adds the hop to the proposer and the wait for a cutoff, and omits the last fsync.\n", limit.RoundTripMs, limit.SyncMs)
@@ -169,6 +171,34 @@ func (t phaseTable) writeResourceRows() {
 	writeRow("of those, in the kernel", 1, func(u devnet.Usage) []float64 { return u.PhaseKernelCores })
 	writeRow("threads waiting for a core", 1, func(u devnet.Usage) []float64 { return u.PhaseRunQueueCores })
 	writeRow("Mbit/s sent to peers", 8e-6, func(u devnet.Usage) []float64 { return u.PhaseSentBytesPerSecond })
+}
+
+// writeLimitRows shows the validators' block limits, and which limits caused their refusals.
+func (t phaseTable) writeLimitRows() {
+	blockLimits, refusalRates := make([][]float64, len(t.Phases)), map[string][]float64{}
+	for _, validator := range t.Validators {
+		for index, blockLimit := range validator.PhaseBlockLimit[:min(len(validator.PhaseBlockLimit), len(t.Phases))] {
+			blockLimits[index] = append(blockLimits[index], blockLimit)
+		}
+		for limit, rates := range validator.PhaseRefusalsPerSecond {
+			if refusalRates[limit] == nil {
+				refusalRates[limit] = make([]float64, len(t.Phases))
+			}
+			for index, rate := range rates[:min(len(rates), len(t.Phases))] {
+				refusalRates[limit][index] += rate
+			}
+		}
+	}
+	t.writeRow("block limit: median; lowest", "", func(index int) string {
+		values := blockLimits[index]
+		if slices.Sort(values); len(values) == 0 || values[len(values)-1] == 0 {
+			return emptyCell
+		}
+		return fmt.Sprintf("%.0f; %.0f", values[(len(values)-1)/2], values[0])
+	})
+	for _, limit := range slices.Sorted(maps.Keys(refusalRates)) {
+		t.writeRow("refusals/s of all, limit "+limit, "", func(index int) string { return fmt.Sprintf("%.0f", refusalRates[limit][index]) })
+	}
 }
 
 func (t phaseTable) writeStragglers(phaseIndex int) {

@@ -39,6 +39,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 		options.Sequencer.FinishVerification()
 	}
 	n.addToPool(submissions, head, view, n.acknowledgedHeight.Load(), options)
+	n.countOverloadRefusals(submissions)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
 	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
 		n.metrics.latency.recordReceipts(outcomes, head.Header.Height, time.Since(startedAt))
@@ -224,9 +225,11 @@ func selectSubmissions(submissions []submission, isSelected func(*submission) bo
 	return entries, transactions
 }
 
+const overloadedMessage = "this node holds as many pending transactions as it can commit soon"
+
 func newOverloadedRefusal(head *chain.Head) *protocol.Refusal {
 	return &protocol.Refusal{
-		Code: protocol.RefusalOverloaded, Message: "this node holds as many pending transactions as it can commit soon",
+		Code: protocol.RefusalOverloaded, Message: overloadedMessage,
 		RetryAfter: time.Duration(head.System.Parameters.BlockIntervalMs) * time.Millisecond,
 	}
 }

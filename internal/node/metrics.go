@@ -24,6 +24,7 @@ const (
 type metrics struct {
 	registry                           *prometheus.Registry
 	stages                             *prometheus.HistogramVec
+	overloadRefusals                   *prometheus.CounterVec
 	lanes                              lanes.Statistics
 	latency                            latencyRecorder
 	blocks, failedRounds, transactions prometheus.Counter
@@ -42,11 +43,17 @@ func newMetrics() *metrics {
 			Help:    "Duration of each stage between admission and receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 1.5, 24),
 		}, []string{"stage"}),
+		overloadRefusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "nerova_overload_refusals_total", Help: "Transactions that admission refused as overloaded, by the limit that was reached.",
+		}, []string{"limit"}),
 		blocks:       newCounter("nerova_committed_blocks_total", "Blocks committed, including replayed ones."),
 		failedRounds: newCounter("nerova_failed_rounds_total", "Rounds that preceded the committing round of those blocks."),
 		transactions: newCounter("nerova_committed_transactions_total", "Transactions in those blocks."),
 	}
 	registry.MustRegister(&m.latency)
+	for _, limit := range append(laneLimitNames[:], limitMemory, limitMempool) {
+		m.overloadRefusals.WithLabelValues(limit)
+	}
 	return m
 }
 
@@ -115,6 +122,7 @@ func (m *metrics) registerBatches() {
 	m.registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "nerova_lane_queueing_seconds", Help: "Median time for which batches were queued on their way to this node, at the last commit."},
 		func() float64 { return time.Duration(s.Queueing.Load()).Seconds() }))
+	m.registerGauge("nerova_lane_block_limit_transactions", "Size of the largest block that this node would propose, weighted by cost.", nil, s.BlockLimit.Load)
 	m.registerGauge("nerova_lane_stored_bytes", "Size of the transactions in the batches that the node held at the last commit.", nil, s.StoredBytes.Load)
 }
 

@@ -42,7 +42,7 @@ func (a *attacker) drawPosition() wire.Position {
 
 func (a *attacker) forgeNext() wire.Batch {
 	previous := a.forged[len(a.forged)-1]
-	header := wire.BatchHeader{Position: previous.Position, Previous: previous.ComputeHash(protocol.Hash{}), CutAtMs: a.random.Uint32(), FillsWindow: a.random.IntN(2) == 0}
+	header := wire.BatchHeader{Position: previous.Position, Previous: previous.ComputeHash(protocol.Hash{}), CutAtMs: a.random.Uint32(), Limit: wire.LaneLimit(a.random.IntN(2))}
 	if header.Sequence = min(header.Sequence, math.MaxInt32-1) + 1; a.random.IntN(8) == 0 {
 		header.Position = a.drawPosition()
 		header.Lane.Owner, header.Previous = uint16(a.index), drawElement(a.random, header.Previous, protocol.Hash{})

@@ -154,7 +154,7 @@ func (o *owner) takeTurns(maxUnits int) (list sigverify.HintedList, origins []*o
 func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, origins []*originQueue, units int) effect.Run {
 	config := o.store.config
 	header := wire.BatchHeader{
-		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), FillsWindow: units >= o.countFreeUnits(),
+		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), Limit: o.findLimit(startedAt, units),
 		CutAtMs: uint32(startedAt.Milliseconds()), Relays: o.chooseRelays(startedAt),
 	}
 	transactions, hints := list.Unzip()

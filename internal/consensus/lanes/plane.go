@@ -69,7 +69,10 @@ func (p *Plane) BeginHeight(height Height) {
 }
 
 // SetBlockLimit takes the units of the largest block that this node would propose.
-func (p *Plane) SetBlockLimit(units int) { p.store.window.blockLimit = units }
+func (p *Plane) SetBlockLimit(units int) {
+	p.store.window.blockLimit = units
+	p.config.Statistics.BlockLimit.Store(int64(units))
+}
 
 // SetProposers opens the lanes of the validators that propose next, in order. A batch must be cut by deadline to be in the next block.
 func (p *Plane) SetProposers(now, deadline time.Duration, proposers []protocol.PublicKey) {

@@ -60,7 +60,7 @@ func (o *origin) isLate(now time.Duration, used *route) bool {
 // isWindowFull reports whether the owner waits for a commit. Its claim counts only if it has used a part of the usual window.
 func (o *origin) isWindowFull(owned *ownership) bool {
 	limit := o.store.window.getSendLimit(owned.layout, 1)
-	return owned.unsettledUnits >= limit*4/5 || (owned.latest != nil && owned.latest.FillsWindow && owned.unsettledUnits >= limit/16)
+	return owned.unsettledUnits >= limit*4/5 || (owned.latest != nil && owned.latest.Limit == wire.LimitWindow && owned.unsettledUnits >= limit/16)
 }
 
 func (o *origin) findRoute(owned *ownership) *route {
@@ -204,6 +204,7 @@ func (o *origin) hasQueued() bool {
 func (o *origin) flush(now time.Duration) (effects effect.List) {
 	o.checkRoutes(now)
 	o.store.config.Statistics.BacklogUnits.Store(int64(o.backlog.units))
+	o.store.config.Statistics.Limit.Store(uint32(o.findLimit()))
 	if !o.hasQueued() {
 		return nil
 	}

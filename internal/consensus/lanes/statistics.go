@@ -13,6 +13,10 @@ type Statistics struct {
 	FaultyOwners, AbandonedOwners atomic.Uint64
 	// BacklogUnits is what this node has admitted and no batch has held yet.
 	BacklogUnits atomic.Int64
+	// Limit is the wire.LaneLimit for which most of those waited at the last flush.
+	Limit atomic.Uint32
+	// BlockLimit is the size of the largest block that this node would propose.
+	BlockLimit atomic.Int64
 	// Queueing is the median time for which batches are queued on their way to this node, in nanoseconds.
 	Queueing atomic.Int64
 	// StoredBytes is the size of the transactions in all batches that were stored at the last commit.

@@ -112,6 +112,26 @@ func readPackedList(r *codec.Reader) (packed PackedList) {
 	return packed
 }
 
+// LaneLimit is what delays the batch that follows an owner's current one.
+type LaneLimit uint8
+
+// The values of LaneLimit.
+const (
+	// LimitNone means that no full batch waits.
+	LimitNone LaneLimit = iota
+	// LimitWindow means that the owner cuts no further batch until a block commits.
+	LimitWindow
+	// LimitOwner means that the owner verifies and signs more slowly than its pacing permits.
+	LimitOwner
+	// LimitQueueing means that batches are queued in the links, or for the relays' signature checks.
+	LimitQueueing
+	// LimitBlock means that the lane carries its share of the largest block that the owner executes in time.
+	LimitBlock
+	// LimitRamp means that the rate of the lane is still growing from the committed rate.
+	LimitRamp
+	LaneLimitCount
+)
+
 // BatchHeader is what the owner states about a Batch.
 type BatchHeader struct {
 	Position
@@ -121,8 +141,7 @@ type BatchHeader struct {
 	Settled uint32
 	// CutAtMs is the owner's monotonic time modulo 2³², from which recipients measure the queueing on the way.
 	CutAtMs uint32
-	// FillsWindow means that the owner cuts no further batch until a block commits.
-	FillsWindow bool
+	Limit   LaneLimit
 	// Relays holds a validator index for each relay group.
 	Relays []uint16
 }
@@ -133,7 +152,7 @@ func (h BatchHeader) EncodeTo(w *codec.Writer) {
 	h.Previous.EncodeTo(w)
 	w.Uint32(h.Settled)
 	w.Uint32(h.CutAtMs)
-	w.Bool(h.FillsWindow)
+	w.Uint8(uint8(h.Limit))
 	w.Uint32(uint32(len(h.Relays)))
 	for _, relay := range h.Relays {
 		w.Uint16(relay)
@@ -182,11 +201,14 @@ func (m Batch) EncodeTo(w *codec.Writer) {
 
 func readBatch(r *codec.Reader) Message {
 	header := BatchHeader{
-		Position: readPosition(r), Previous: protocol.ReadHash(r), Settled: r.Uint32(), CutAtMs: r.Uint32(), FillsWindow: r.Bool(),
+		Position: readPosition(r), Previous: protocol.ReadHash(r), Settled: r.Uint32(), CutAtMs: r.Uint32(), Limit: LaneLimit(r.Uint8()),
 		Relays: codec.ReadList(r, maxBatchRelayCount, 2, (*codec.Reader).Uint16),
 	}
 	if header.Settled >= header.Sequence {
 		r.Failf("settled sequence is %d, expected less than %d", header.Settled, header.Sequence)
+	}
+	if header.Limit >= LaneLimitCount {
+		r.Failf("lane limit is %d, expected less than %d", header.Limit, LaneLimitCount)
 	}
 	var signature protocol.Signature
 	r.Fill(signature[:])

@@ -49,7 +49,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 	ranges := wire.Ranges{{Position: position, Count: 2, Tip: protocol.Hash{5}}, {Position: wire.Position{Lane: position.Lane, Sequence: 5}, Count: 1}}
 	rangeProposal := wire.Proposal{Vote: proposal, Header: header, Contents: wire.Contents{Ranges: ranges, Excluded: wire.Bitmap{5}}}
 	packedList := wire.PackedList{Data: packed, Transactions: transactions, Hints: []sigverify.Hints{nil}}
-	batch := wire.NewBatch(wire.BatchHeader{Position: position, Previous: protocol.Hash{6}, Settled: 1, CutAtMs: 2, FillsWindow: true, Relays: []uint16{7, 8}}, packedList)
+	batch := wire.NewBatch(wire.BatchHeader{Position: position, Previous: protocol.Hash{6}, Settled: 1, CutAtMs: 2, Limit: wire.LimitWindow, Relays: []uint16{7, 8}}, packedList)
 	batch.Signature[0] = 9
 	return []wire.Message{
 		wire.LaneForward{Term: 1, PackedList: packedList},

@@ -68,6 +68,7 @@ func (s *scraper) scrapeProcess(ctx context.Context) {
 	defer s.mutex.Unlock()
 	if s.process == scraped && hasSentBytes {
 		s.usage.sentBytes.addSample(time.Now(), sentBytes)
+		s.usage.limits.addSample(time.Now(), string(metrics))
 	}
 	if s.process == scraped && runQueueErr == nil {
 		s.usage.runQueueSeconds.addSample(time.Now(), runQueueSeconds)

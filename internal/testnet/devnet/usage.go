@@ -22,7 +22,11 @@ type Usage struct {
 	PhaseRunQueueCores []float64 `json:"phase_run_queue_cores,omitempty"`
 	// PhaseSentBytesPerSecond is a validator's payload to its peers, or all that a machine sends, except on loopback.
 	PhaseSentBytesPerSecond []float64 `json:"phase_sent_bytes_per_second,omitempty"`
-	PeakMemoryBytes         uint64    `json:"peak_memory_bytes,omitempty"`
+	// PhaseRefusalsPerSecond holds a validator's refusals for overload, by the limit that caused them. It includes retries.
+	PhaseRefusalsPerSecond map[string][]float64 `json:"phase_refusals_per_second,omitempty"`
+	// PhaseBlockLimit is the mean size of the largest block that a validator with lanes would have proposed.
+	PhaseBlockLimit []float64 `json:"phase_block_limit,omitempty"`
+	PeakMemoryBytes uint64    `json:"peak_memory_bytes,omitempty"`
 	// StealCores is the mean over the trace of the time that a hypervisor withheld from a machine.
 	StealCores float64 `json:"steal_cores,omitempty"`
 }
@@ -31,6 +35,7 @@ type Usage struct {
 type usageMeter struct {
 	cpuSeconds, kernelSeconds, runQueueSeconds, sentBytes counter
 	peakMemoryBytes                                       uint64
+	limits                                                limitMeter
 }
 
 func (m *usageMeter) addSample(now time.Time, cpuSeconds float64, peakMemoryBytes uint64) {
@@ -43,6 +48,7 @@ func (m *usageMeter) restartCounter() {
 	for _, restarted := range []*counter{&m.cpuSeconds, &m.kernelSeconds, &m.runQueueSeconds, &m.sentBytes} {
 		restarted.restart()
 	}
+	m.limits.restartCounters()
 }
 
 func (m *usageMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
@@ -50,6 +56,7 @@ func (m *usageMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usa
 		CPUCores: m.cpuSeconds.computeRate(startTime, trace.DurationMs), PhaseCPUCores: m.cpuSeconds.computePhaseRates(startTime, trace),
 		PhaseKernelCores: m.kernelSeconds.computePhaseRates(startTime, trace), PhaseRunQueueCores: m.runQueueSeconds.computePhaseRates(startTime, trace),
 		PhaseSentBytesPerSecond: m.sentBytes.computePhaseRates(startTime, trace), PeakMemoryBytes: m.peakMemoryBytes,
+		PhaseRefusalsPerSecond: m.limits.computeRefusalRates(startTime, trace), PhaseBlockLimit: m.limits.blockLimitIntegral.computePhaseRates(startTime, trace),
 	}
 }
 
