@@ -22,9 +22,11 @@
 - We once compared the prediction with an execution of each transaction of the conformance scenarios alone. 5,619 agreed, 89 were expected to succeed and failed for their record, key or migration, and two failed with another code. None was expected to fail and succeeded.
 - The Go SDK treated `overloaded` as a property of the node, and held back all its transactions for the delay. A frozen customer would have delayed the bank's other payments, so the refusal now says that it concerns one transaction. Clients of releases 4 and 5 still pause for that second.
 - `already_paid` and similar results have a burst of their own, because an outbox repeats every pending payment after a crash.
+- The first version refused honest clients in two ways. A chain of payments, each funded by a pending one, looked like overdrafts; the meter now counts the client's pending credits, until the client has earned 250,000 tokens and needs no such record. Treating every overdraft as unforeseeable would be simpler, but lets an empty account commit one whole burst. And an excess of 1,000 failures caused an hour of prepayment; it now causes 10 s.
 
 ## What remains
 
-- Failures that admission cannot foresee pass in one burst of up to 130,000 an hour, and again after a restart of the node.
+- Failures that admission cannot foresee pass in one burst of up to 130,000 in 22 minutes, and again after a restart of the node.
+- A payment that another client's pending one funds counts as failing until it succeeds.
 - A client with tokens for several nodes has a budget at each.
 - Successful transfers have no default limit, so an account that is not frozen can still fill blocks by paying itself. The metrics name its client.

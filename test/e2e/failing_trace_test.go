@@ -8,7 +8,6 @@ import (
 
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/testnet/devnet"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
@@ -49,7 +48,5 @@ func TestPaymentsFundedByPendingPaymentsAreNotLimited(t *testing.T) {
 			refusedCount++
 		}
 	}
-	knownissue.ExpectFailure(t, "funded payments were refused", func(t require.TestingT) {
-		require.Zero(t, refusedCount, "funded payments were refused")
-	})
+	require.Zero(t, refusedCount)
 }

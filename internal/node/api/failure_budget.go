@@ -13,8 +13,8 @@ const (
 	maxEarnedFailureCount = 250_000
 	// repetitionBurstCount lets a client repeat all its pending payments after a crash, also through a node that has not seen it.
 	repetitionBurstCount = 250_000
-	// prepaymentDuration bounds the bursts of unexpected failures: one of 130,000 in this time is 36 a second.
-	prepaymentDuration = time.Hour
+	// maxPrepaymentDuration applies at low failure rates. One burst of 130,000 failures in this time is 36 a second.
+	maxPrepaymentDuration = time.Hour
 )
 
 // tokenBucket holds a balance that time refills. Unlike rate.Limiter, it takes deposits, which may exceed its burst.
@@ -73,7 +73,8 @@ func classifyResult(code protocol.ResultCode) outcomeClass {
 // failureBudget bounds a client's failing transactions by a rate, plus one for each success. A transaction that
 // is expected to fail prepays its failure, and the others pass without a token. Admission cannot foresee every
 // failure, such as that of two payments of the same funds. Once one of those finds its bucket empty, every
-// transaction prepays. A success then returns its token and earns one, so a valid load doubles with each block.
+// transaction prepays, for as long as the rate needs to cover the excess.
+// A success then returns its token and earns one, so a valid load doubles with each block.
 type failureBudget struct {
 	// With one bucket for both kinds of failure, a flood of expected ones would take the tokens of valid transactions.
 	expected, unexpected, repetitions tokenBucket
@@ -99,7 +100,7 @@ func (b *failureBudget) selectPrepayment(now time.Time, expected outcomeClass) *
 }
 
 // chargeOutcome charges a committed transaction, which has taken a token from prepaid unless that is nil.
-func (b *failureBudget) chargeOutcome(now time.Time, actual outcomeClass, prepaid *tokenBucket) {
+func (b *failureBudget) chargeOutcome(now time.Time, rate float64, actual outcomeClass, prepaid *tokenBucket) {
 	switch {
 	case actual == succeededOutcome:
 		prepaid.returnToken()
@@ -109,6 +110,7 @@ func (b *failureBudget) chargeOutcome(now time.Time, actual outcomeClass, prepai
 	case actual == repeatedOutcome && b.repetitions.takeToken():
 		prepaid.returnToken()
 	case prepaid == nil && !b.unexpected.takeToken():
-		b.prepaysUntil = now.Add(prepaymentDuration)
+		duration := max(b.prepaysUntil.Sub(now), 0) + time.Duration(float64(time.Second)/rate)
+		b.prepaysUntil = now.Add(min(duration, maxPrepaymentDuration))
 	}
 }

@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/testnet/knownissue"
-	"nerova.example/ledger/protocol"
 )
 
 func TestOneClientAddsLittlePermanentStateInADay(t *testing.T) {
@@ -27,19 +25,5 @@ func TestOneClientAddsLittlePermanentStateInADay(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "one client added too many entries", func(t require.TestingT) {
 		require.Less(t, entryCount, maxEntryCount, "one client added too many entries")
-	})
-}
-
-func TestValidBatchPassesMinutesAfterOneBurstOfOverdrafts(t *testing.T) {
-	const validCount = 50_000
-	admittedCount := 0
-	synctest.Test(t, func(t *testing.T) {
-		meter := newUsageMeter(credentials.ClientLimit{})
-		commitBatch(t, meter, protocol.Transfer{}, 3000, protocol.ResultSucceeded, protocol.ResultInsufficientFunds)
-		time.Sleep(30 * time.Minute)
-		admittedCount = commitBatch(t, meter, protocol.Transfer{}, validCount, protocol.ResultSucceeded, protocol.ResultSucceeded)
-	})
-	knownissue.ExpectFailure(t, "valid payments were refused", func(t require.TestingT) {
-		require.Equal(t, validCount, admittedCount, "valid payments were refused")
 	})
 }

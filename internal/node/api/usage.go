@@ -44,6 +44,7 @@ type usageMeter struct {
 	transactions tokenBucket
 	// Control transactions have their own budget, so that no payment can use it up and they are no loophole.
 	payments, controls failureBudget
+	credits            pendingCredits
 	totals             usageTotals
 }
 
@@ -79,6 +80,7 @@ type entryCharge struct {
 	// budget is nil if the transaction was not charged, as a copy of a pending one.
 	budget              *failureBudget
 	prepaid             *tokenBucket
+	credited            []balanceKey
 	hasRateToken        bool
 	size, newEntryCount int32
 }
@@ -108,6 +110,14 @@ func (b *batchUsage) chargeAdmission(index int, admitted nodeinfo.Usage) *protoc
 	if isControl {
 		charge.budget = &m.controls
 	}
+	// A client that has earned a token for every transaction in flight needs no record of its credits.
+	var legs []payment.Leg
+	if charge.budget.expected.balance < maxEarnedFailureCount {
+		legs = decodeLegs(&b.decoder, admitted.Transaction)
+	}
+	if admitted.ExpectedResult == protocol.ResultInsufficientFunds && m.credits.fundsAnyLeg(legs) {
+		admitted.ExpectedResult = protocol.ResultSucceeded
+	}
 	charge.prepaid = charge.budget.selectPrepayment(b.startedAt, classifyResult(admitted.ExpectedResult))
 	switch {
 	case charge.prepaid != nil && !charge.prepaid.takeToken():
@@ -117,6 +127,9 @@ func (b *batchUsage) chargeAdmission(index int, admitted nodeinfo.Usage) *protoc
 		refusal := newOverloadRefusal(int(m.limit.Rate), "transactions per second")
 		refusal.RetryAfter = time.Second
 		return m.recordRefusal(rateLimit, b.startedAt, refusal)
+	}
+	if admitted.ExpectedResult == protocol.ResultSucceeded && len(legs) > 0 {
+		charge.credited = m.credits.addCredits(legs)
 	}
 	b.charges[index] = charge
 	return nil
@@ -151,7 +164,7 @@ func (b *batchUsage) chargeOutcomes(outcomes []nodeinfo.Outcome) {
 		}
 		if outcome.Receipt != nil {
 			class := classifyResult(outcome.Receipt.Result.Code)
-			charge.budget.chargeOutcome(now, class, charge.prepaid)
+			charge.budget.chargeOutcome(now, float64(m.limit.FailureRate), class, charge.prepaid)
 			m.totals.committedCounts[class]++
 			if m.totals.committedSize += uint64(charge.size); class == succeededOutcome {
 				m.totals.newEntryCount += uint64(charge.newEntryCount)
@@ -159,6 +172,7 @@ func (b *batchUsage) chargeOutcomes(outcomes []nodeinfo.Outcome) {
 		} else if charge.prepaid.returnToken(); charge.hasRateToken && !outcome.WasAdmitted {
 			m.transactions.returnToken()
 		}
+		m.credits.removeCredits(charge.credited)
 		*charge = entryCharge{}
 	}
 }

@@ -23,12 +23,18 @@ func newUsageMeter(limit credentials.ClientLimit) *usageMeter {
 	return meter
 }
 
-// commitBatch offers count copies of operation, commits those that meter admits with actual, and returns their number.
-func commitBatch(t *testing.T, meter *usageMeter, operation protocol.Operation, count int, expected, actual protocol.ResultCode) int {
+func buildTransaction(t *testing.T, operation protocol.Operation) *protocol.Transaction {
 	t.Helper()
 	body := protocol.Body{Format: operation.Format(), Signers: []protocol.PublicKey{{1}}, Payload: codec.Encode(operation)}
 	transaction, err := body.AttachSignatures(protocol.Signature{})
 	require.NoError(t, err)
+	return transaction
+}
+
+// commitBatch offers count copies of operation, commits those that meter admits with actual, and returns their number.
+func commitBatch(t *testing.T, meter *usageMeter, operation protocol.Operation, count int, expected, actual protocol.ResultCode) int {
+	t.Helper()
+	transaction := buildTransaction(t, operation)
 	batch, receipt := meter.beginBatch(count), &protocol.Receipt{Result: protocol.Result{Code: actual}}
 	outcomes, admittedCount := make([]nodeinfo.Outcome, count), 0
 	for index := range outcomes {
@@ -56,7 +62,11 @@ func TestFailureBudget(t *testing.T) {
 		"a wrong expectation is refunded": {{0, frozen, succeeded, 5000, defaultFailureBurst}, {0, frozen, succeeded, 5000, 2 * defaultFailureBurst}},
 		"unexpected failures pass once, and valid payments then double beside expected failures": {
 			{0, succeeded, conflict, 50_000, 50_000}, {time.Second, succeeded, conflict, 50_000, 100}, {time.Second, succeeded, succeeded, 50_000, 100},
-			{0, frozen, frozen, 50_000, defaultFailureBurst + 100}, {0, succeeded, succeeded, 50_000, 200}, {prepaymentDuration, succeeded, succeeded, 50_000, 50_000},
+			{0, frozen, frozen, 50_000, defaultFailureBurst + 100}, {0, succeeded, succeeded, 50_000, 200}, {8 * time.Minute, succeeded, succeeded, 50_000, 50_000},
+		},
+		"prepayment lasts as long as the rate needs for the excess": {
+			{0, succeeded, conflict, defaultFailureBurst + 1000, defaultFailureBurst + 1000}, {9 * time.Second, succeeded, conflict, 50_000, 900},
+			{time.Second, succeeded, succeeded, 50_000, 50_000},
 		},
 		"repetitions after a crash pass, and endless ones do not": {
 			{0, succeeded, repeated, repetitionBurstCount, repetitionBurstCount}, {0, succeeded, succeeded, 3000, 3000},
@@ -86,4 +96,36 @@ func TestControlTransactionsPassAnExhaustedLimitButCannotFailWithoutBound(t *tes
 			require.Equal(t, 120, commitBatch(t, meter, operation, 1000, protocol.ResultUnauthorized, protocol.ResultUnauthorized), "%T", operation)
 		}
 	})
+}
+
+func TestOnlyAPendingCreditExcusesAnExpectedOverdraft(t *testing.T) {
+	const overdraft = protocol.ResultInsufficientFunds
+	synctest.Test(t, func(t *testing.T) {
+		meter := newUsageMeter(credentials.ClientLimit{})
+		toSigner := protocol.Transfer{To: protocol.PublicKey{1}.Address(), Amount: protocol.NewAmount(1)}
+		toOther := protocol.Transfer{To: protocol.Address{2}, Amount: toSigner.Amount}
+		require.Equal(t, defaultFailureBurst, commitBatch(t, meter, toSigner, 5000, overdraft, overdraft), "an overdraft funds nothing")
+
+		funding := meter.beginBatch(1)
+		require.Nil(t, funding.chargeAdmission(0, nodeinfo.Usage{Transaction: buildTransaction(t, toSigner)}))
+		require.Zero(t, commitBatch(t, meter, toOther, 5000, protocol.ResultFrozen, protocol.ResultFrozen))
+		require.Zero(t, commitBatch(t, meter, protocol.Transfer{To: toOther.To, Asset: 1, Amount: toOther.Amount}, 5000, overdraft, overdraft))
+		require.Equal(t, 1000, commitBatch(t, meter, toOther, 1000, overdraft, overdraft))
+
+		funding.chargeOutcomes([]nodeinfo.Outcome{{Receipt: &protocol.Receipt{}}})
+		require.Equal(t, 1, commitBatch(t, meter, toOther, 1000, overdraft, overdraft), "the funding has earned one token")
+		require.Empty(t, meter.credits)
+	})
+}
+
+func TestValidBatchPassesMinutesAfterOneBurstOfOverdrafts(t *testing.T) {
+	const validCount = 50_000
+	admittedCount := 0
+	synctest.Test(t, func(t *testing.T) {
+		meter := newUsageMeter(credentials.ClientLimit{})
+		commitBatch(t, meter, protocol.Transfer{}, 3000, protocol.ResultSucceeded, protocol.ResultInsufficientFunds)
+		time.Sleep(30 * time.Minute)
+		admittedCount = commitBatch(t, meter, protocol.Transfer{}, validCount, protocol.ResultSucceeded, protocol.ResultSucceeded)
+	})
+	require.Equal(t, validCount, admittedCount)
 }
