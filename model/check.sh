@@ -150,6 +150,7 @@ check_model "$repeated_step" takeover -DDROP_EARLY_BALLOT_AT_COMMIT
 check_model "$repeated_step|$ignored_lock" takeover -DREPLY_BEFORE_SYNC
 check_model "$repeated_step|$ignored_lock" takeover -DMARK_HOLDS_HIGHEST_BALLOT
 check_model "$repeated_step" takeover -DMARK_IGNORES_EARLY_BALLOT
+check_model "$repeated_step" takeover -DMARK_IGNORES_EARLY_TYPE
 check_model "$repeated_step|$ignored_lock" takeover -DACCEPT_EARLIER_FENCE
 check_model "$no_error" takeover -DNODE_CHECKS_LOCK
 check_model "$ignored_lock" takeover -DNODE_CHECKS_LOCK -DIGNORE_EPOCH

@@ -21,9 +21,10 @@
 #define BLOCK_COUNT 2
 #define PARENT 0
 #define CHILD 1
-#define PREVOTE 1
-#define PRECOMMIT 2
-#define TIMEOUT 3
+#define PROPOSAL 1
+#define PREVOTE 2
+#define PRECOMMIT 3
+#define TIMEOUT 4
 #define MAX_EPOCH 3
 
 /* A step numbers a round and a vote type, in signing order. Step 0 and lock 0 mean none. */
@@ -36,7 +37,8 @@ typedef Record {
 	byte height;
 	byte step;
 	byte lock;
-	bool hasEarlyBallot;
+	/* The step of the last early ballot. */
+	byte earlyStep;
 	byte epoch
 }
 
@@ -94,16 +96,19 @@ bool isRequestEarly;
 
 /*
  * The mark lies outside backups, and names what has been signed. Signing order is not ballot order, because
- * ballots of the parent follow an early one. So the mark has a step for each of the two heights.
+ * ballots of the parent follow an early one. So the mark has a step for each of the two heights. A peer
+ * that returns the last vote of both heights in its handshake reply is the same detector.
  */
 #define RECORDED_STEP(target) \
-	(record.height == (target) -> record.step : ((target) == CHILD && record.hasEarlyBallot -> EARLY_STEP : 0))
+	(record.height == (target) -> record.step : ((target) == CHILD -> record.earlyStep : 0))
 #define COVERS_CHILD (RECORDED_STEP(CHILD) >= signedSteps[CHILD])
 #define COVERS_PARENT (record.height == CHILD || record.step >= signedSteps[PARENT])
 #if defined(MARK_HOLDS_HIGHEST_BALLOT)
 #define COVERS_MARK (signedSteps[CHILD] > 0 -> COVERS_CHILD : COVERS_PARENT)
 #elif defined(MARK_IGNORES_EARLY_BALLOT)
-#define COVERS_MARK (COVERS_PARENT && (signedSteps[CHILD] == EARLY_STEP || COVERS_CHILD))
+#define COVERS_MARK (COVERS_PARENT && (signedSteps[CHILD] <= EARLY_STEP || COVERS_CHILD))
+#elif defined(MARK_IGNORES_EARLY_TYPE)
+#define COVERS_MARK (COVERS_PARENT && (COVERS_CHILD || (record.earlyStep > 0 && signedSteps[CHILD] <= EARLY_STEP)))
 #else
 #define COVERS_MARK (COVERS_PARENT && COVERS_CHILD)
 #endif
@@ -112,7 +117,7 @@ inline copyRecord(target, source) {
 	target.height = source.height;
 	target.step = source.step;
 	target.lock = source.lock;
-	target.hasEarlyBallot = source.hasEarlyBallot;
+	target.earlyStep = source.earlyStep;
 	target.epoch = source.epoch
 }
 
@@ -137,8 +142,8 @@ inline releaseSignature() {
 /* A repeated request gets the same signature and changes nothing, so it is left out. */
 inline signEarlyBallot() {
 	if
-	:: record.height == PARENT && !record.hasEarlyBallot ->
-		record.hasEarlyBallot = true;
+	:: record.height == PARENT && record.lock > 0 && REQUEST_STEP > record.earlyStep ->
+		record.earlyStep = REQUEST_STEP;
 #ifdef EARLY_BALLOT_CLEARS_LOCK
 		record.lock = 0;
 #endif
@@ -154,10 +159,10 @@ inline signBallot() {
 #ifdef DROP_EARLY_BALLOT_AT_COMMIT
 		record.step = 0;
 #else
-		record.step = (record.hasEarlyBallot -> EARLY_STEP : 0);
+		record.step = record.earlyStep;
 #endif
 		record.lock = 0;
-		record.hasEarlyBallot = false
+		record.earlyStep = 0
 	:: else
 	fi;
 	if
@@ -206,10 +211,10 @@ inline chooseRequest() {
 	select (requestNode : 0 .. 1);
 	select (requestBlock : 0 .. 1);
 	if
-	:: isRequestEarly = true; requestHeight = CHILD; requestType = PREVOTE
+	:: isRequestEarly = true; requestHeight = CHILD; select (requestType : PROPOSAL .. PREVOTE)
 	:: select (requestHeight : 0 .. 1);
 		select (requestRound : 0 .. ROUND_COUNT - 1);
-		select (requestType : PREVOTE .. TIMEOUT);
+		select (requestType : PROPOSAL .. TIMEOUT);
 		select (requestCertifiedRounds : 0 .. ROUND_COUNT)
 	fi
 }
@@ -260,7 +265,7 @@ inline storeFence() {
 		record.height = CHILD;
 		record.step = 0;
 		record.lock = 0;
-		record.hasEarlyBallot = false
+		record.earlyStep = 0
 	:: else
 	fi;
 	record.step = (record.step > pendingFencedStep -> record.step : pendingFencedStep);

@@ -46,6 +46,23 @@ func (b Ballot) CompareStep(other Ballot) int {
 	return cmp.Or(cmp.Compare(b.Height, other.Height), cmp.Compare(b.Round, other.Round), cmp.Compare(b.Type, other.Type))
 }
 
+// FirstOverlapVersion is the first protocol version in which two heights overlap.
+const FirstOverlapVersion Version = 6
+
+// CanBeEarly reports whether a correct validator may sign the ballot before the parent block commits, once
+// it has precommitted that block. An early ballot has the same bytes as an ordinary one.
+func (b Ballot) CanBeEarly() bool {
+	return b.Version >= FirstOverlapVersion && b.Round == 0 && (b.Type == VoteProposal || b.Type == VotePrevote)
+}
+
+// GetProvenHeight returns the height that a correct signer of the ballot is known to have committed.
+func (b Ballot) GetProvenHeight() uint64 {
+	if b.CanBeEarly() {
+		return max(b.Height, 2) - 2
+	}
+	return max(b.Height, 1) - 1
+}
+
 // ComputeDigest returns the hash that validators of the network genesis sign.
 func (b Ballot) ComputeDigest(genesis Hash) Hash {
 	w := make(codec.Writer, 0, 80)

@@ -154,7 +154,7 @@ func (s *storage) maintainSigner() error {
 
 // openBodies relies on the signer's lock of their directory.
 func (s *storage) openBodies(options Options) (err error) {
-	if s.bodies, err = bodies.Open(vfs.OS, config.SignerDirectory(options.Home), s.signer.GetState().GetLastBallot().Height); err != nil {
+	if s.bodies, err = bodies.Open(vfs.OS, config.SignerDirectory(options.Home), s.signer.GetState().GetHighestSignedHeight()); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.bodies)

@@ -14,7 +14,12 @@ func (r *Replica) canSignAt(height *heightState) bool {
 }
 
 // canPropose also requires an available signer. Without one, votes wait in the queue, but another validator must propose.
-func (r *Replica) canPropose() bool { return r.canSign() && r.signing.GetUnavailableError() == nil }
+// So must another after the fence, where an earlier process may have proposed early.
+func (r *Replica) canPropose() bool {
+	return r.canSign() && r.signing.GetUnavailableError() == nil && !r.guard.IsFirstRoundFenced(r.current.Height())
+}
+
+func (r *Replica) getVersion() protocol.Version { return r.head.System.Version }
 
 func (r *Replica) advanceHandshake() {
 	r.perform(r.guard.Advance(r.now(), r.next, r.table.ListConnectedKeys))

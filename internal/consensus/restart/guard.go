@@ -5,6 +5,7 @@ package restart
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
@@ -35,6 +36,8 @@ type Config struct {
 	Nonce uint64
 	// GetSignerState must reflect each MarkStale and SetFence as soon as the caller has performed it.
 	GetSignerState func() signer.State
+	// GetVersion returns the protocol version of the child of the head.
+	GetVersion func() protocol.Version
 	// IsRecordConfirmed means that the signer outlives its nodes, and that a handshake has ended since it opened its
 	// record, which is intact. The record then holds every vote, so this process waits for no reply.
 	IsRecordConfirmed bool
@@ -48,18 +51,20 @@ type Guard struct {
 	isRecordStale bool
 	// isOverridden means that the operator accepts the risk of forgotten votes.
 	isOverridden bool
-	// forgottenBallot is, under or after an override, the latest own ballot that the record lacks.
-	forgottenBallot protocol.Ballot
-	// abandonedBallots holds the ballot in each peer's first reply, if it satisfied isAbandonedVote.
-	abandonedBallots map[protocol.PublicKey]protocol.Ballot
-	// maxForgottenHeight bounds the votes of earlier processes, once isComplete.
+	// forgottenBallots are, under or after an override, the latest own ballots that the record lacks.
+	forgottenBallots latestVotes
+	// abandonedBallots holds the ballots in each peer's first reply that satisfied isAbandonedVote.
+	abandonedBallots map[protocol.PublicKey][]protocol.Ballot
+	// maxForgottenHeight bounds the votes of earlier processes, once isComplete. Their early ballots may be one height above it.
 	maxForgottenHeight uint64
-	fenceHeight        uint64
-	helloAt            time.Duration
+	// resumedHeight is the highest height in the record at the start of this process.
+	resumedHeight uint64
+	fenceHeight   uint64
+	helloAt       time.Duration
 	// replyHeights holds the lowest height in each peer's replies.
 	replyHeights map[protocol.PublicKey]uint64
 	// lastVotes are unverified. Each is only returned to its sender, which verifies it.
-	lastVotes map[protocol.PublicKey]*protocol.Vote
+	lastVotes map[protocol.PublicKey]latestVotes
 }
 
 // NewGuard returns a Guard whose handshake has not begun.
@@ -68,8 +73,9 @@ func NewGuard(config Config) *Guard {
 	return &Guard{
 		config:        config,
 		isRecordStale: !record.HasRecord || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight,
-		replyHeights: map[protocol.PublicKey]uint64{}, lastVotes: map[protocol.PublicKey]*protocol.Vote{},
-		abandonedBallots: map[protocol.PublicKey]protocol.Ballot{},
+		resumedHeight: record.GetHighestSignedHeight(),
+		replyHeights:  map[protocol.PublicKey]uint64{}, lastVotes: map[protocol.PublicKey]latestVotes{},
+		abandonedBallots: map[protocol.PublicKey][]protocol.Ballot{},
 	}
 }
 
@@ -80,11 +86,9 @@ func (g *Guard) SendHello(recipient protocol.PublicKey) effect.List {
 	return effect.SendTo(wire.Hello{Nonce: g.config.Nonce}, recipient)
 }
 
-// RecordVote keeps the latest vote of sender for its next handshake.
+// RecordVote keeps the latest votes of sender for its next handshake.
 func (g *Guard) RecordVote(sender protocol.PublicKey, vote protocol.Vote) {
-	if last := g.lastVotes[sender]; last == nil || vote.CompareStep(last.Ballot) > 0 {
-		g.lastVotes[sender] = &vote
-	}
+	g.lastVotes[sender] = g.lastVotes[sender].withVote(vote)
 }
 
 // HandleHello answers the handshake of sender. committedHeight is the highest block that this node holds.
@@ -95,7 +99,9 @@ func (g *Guard) HandleHello(sender protocol.PublicKey, hello wire.Hello, committ
 	}
 	// The log may have been truncated or replaced.
 	height := max(committedHeight, g.getRecord().GetParentHeight())
-	return effect.SendTo(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: g.lastVotes[sender]}, sender)
+	reply := wire.HelloReply{Nonce: hello.Nonce, Height: height}
+	reply.LastVote, reply.ParentVote = g.lastVotes[sender].getVotes()
+	return effect.SendTo(reply, sender)
 }
 
 // HandleHelloReply records an answer to this process's Hello, and ignores any other.
@@ -109,42 +115,46 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 	if !hasReplied || reply.Height < height {
 		g.replyHeights[sender] = reply.Height
 	}
-	if vote := reply.LastVote; vote != nil && g.config.Key.Verify(vote.ComputeDigest(g.config.Genesis), vote.Signature) {
+	for _, vote := range [...]*protocol.Vote{reply.LastVote, reply.ParentVote} {
+		if vote == nil || !g.config.Key.Verify(vote.ComputeDigest(g.config.Genesis), vote.Signature) {
+			continue
+		}
 		// The handshake does not bound the votes of an abandoned chain, which a peer returns at its first contact.
 		if g.isOverridden && !hasReplied && !g.getRecord().Covers(vote.Ballot) {
 			g.maxForgottenHeight = max(g.maxForgottenHeight, vote.Height)
 		} else if !hasReplied && g.isAbandonedVote(vote.Ballot, reply.Height) {
-			g.abandonedBallots[sender] = vote.Ballot
-			if vote.CompareStep(g.forgottenBallot) > 0 {
-				g.forgottenBallot = vote.Ballot
-			}
+			g.abandonedBallots[sender] = append(g.abandonedBallots[sender], vote.Ballot)
+			g.forgottenBallots = g.forgottenBallots.withVote(*vote)
 		}
-		if vote.Ballot != g.abandonedBallots[sender] {
-			effects = g.HandleOwnBallot(vote.Ballot)
+		if !slices.Contains(g.abandonedBallots[sender], vote.Ballot) {
+			effects.Add(g.HandleOwnBallot(vote.Ballot)...)
 		}
 	}
 	return append(effects, effect.Wake{At: now})
 }
 
+// getVotingHeight returns the child of the head at which ballot was signed, or its lowest value if ballot can be early.
+func getVotingHeight(ballot protocol.Ballot) uint64 { return ballot.GetProvenHeight() + 1 }
+
 // isAbandonedVote reports whether an override that has ended explains ballot, which a peer at peerHeight
-// returned. A vote on the current chain is at most two heights above the peers that committed its parent.
+// returned. A vote on the current chain is signed at most two heights above the peers that committed its parent.
 func (g *Guard) isAbandonedVote(ballot protocol.Ballot, peerHeight uint64) bool {
-	lastHeight := max(peerHeight, g.getRecord().GetLastBallot().Height)
-	return !g.isOverridden && g.getRecord().WasOverridden && ballot.Height > max(g.maxForgottenHeight, 2) && ballot.Height-2 > lastHeight
+	height, lastHeight := getVotingHeight(ballot), max(peerHeight, g.getRecord().GetLastBallot().Height)
+	return !g.isOverridden && g.getRecord().WasOverridden && height > max(g.maxForgottenHeight, 2) && height-2 > lastHeight
 }
 
 // HandleOwnBallot compares a ballot that this node's key verifiably signed with the signing record.
 func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 	switch {
 	case g.getRecord().Covers(ballot):
-	case ballot.Height > g.GetMaxForgottenHeight(),
+	case g.isComplete && getVotingHeight(ballot) > max(g.maxForgottenHeight, g.forgottenBallots.last.Height),
 		// Once an override has ended, an abandoned ballot excuses no lower one.
-		g.isComplete && !g.isOverridden && ballot.Height > g.maxForgottenHeight:
+		g.isComplete && !g.isOverridden && getVotingHeight(ballot) > g.maxForgottenHeight:
 		return effect.List{effect.Halt{Mode: nodeinfo.ModeDuplicateKey, Reason: fmt.Sprintf(
 			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round)}}
-	case g.isOverridden && ballot.CompareStep(g.forgottenBallot) > 0:
-		g.forgottenBallot = ballot
-	case !g.isOverridden && !g.isRecordStale:
+	case g.isOverridden:
+		g.forgottenBallots = g.forgottenBallots.withVote(protocol.Vote{Ballot: ballot})
+	case !g.isRecordStale:
 		// A completed handshake counted this node's own power, so its bound no longer holds.
 		g.isComplete, g.isRecordStale = false, true
 		return effect.List{MarkStale{}}
@@ -154,7 +164,7 @@ func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 
 // Advance completes the handshake once a quorum of next, the set of head+2, has answered
 // with heights up to the head. Height head+2 then had no certificate, whose signers
-// would have committed head+1, so no earlier process signed above head+2.
+// would have committed head+1, so no earlier process signed above head+2, except early ballots at head+3.
 func (g *Guard) Advance(now time.Duration, next *peers.View, listConnectedKeys func() []protocol.PublicKey) (effects effect.List) {
 	if g.isComplete {
 		return nil
@@ -216,13 +226,19 @@ func (g *Guard) GetMaxCommittedHeight() uint64 {
 	return g.getRecord().GetParentHeight()
 }
 
-// GetMaxForgottenHeight returns the highest height at which an earlier process may have voted.
+// GetMaxForgottenHeight returns the highest height at which an earlier process may have voted, early or not.
 func (g *Guard) GetMaxForgottenHeight() uint64 {
 	if !g.isComplete {
 		return math.MaxUint64
 	}
-	return max(g.maxForgottenHeight, g.forgottenBallot.Height)
+	height := max(g.maxForgottenHeight, g.forgottenBallots.last.Height)
+	if g.hasOverlap() {
+		height++
+	}
+	return height
 }
+
+func (g *Guard) hasOverlap() bool { return g.config.GetVersion() >= protocol.FirstOverlapVersion }
 
 // IsComplete reports whether the handshake has ended.
 func (g *Guard) IsComplete() bool { return g.isComplete }
@@ -233,6 +249,23 @@ func (g *Guard) IsComplete() bool { return g.isComplete }
 func (g *Guard) CanSign(current *peers.View) bool {
 	return current.IsValidator() && g.isAboveFence(current.Height()) &&
 		(g.isComplete || (g.isRecordIntact() && g.hasQuorumOfReplies(current, current.Height()-1)))
+}
+
+// CanSignEarly reports whether early ballots at child, the height after that of CanSign, are safe. It waits until no
+// earlier process can have signed there, so that no recorded, forgotten or fenced ballot occupies their steps.
+func (g *Guard) CanSignEarly(child *peers.View) bool {
+	record := g.getRecord()
+	return g.hasOverlap() && child.IsValidator() && child.Height() > max(g.GetMaxForgottenHeight(), g.fenceHeight+1, g.resumedHeight) &&
+		child.Height() > record.GetLastBallot().Height
+}
+
+// IsFirstRoundFenced reports whether the proposal and the prevote of round 0 are forbidden at height, although CanSign may hold.
+func (g *Guard) IsFirstRoundFenced(height uint64) bool {
+	return g.getRecord().IsFenced(g.buildFirstPrevote(height))
+}
+
+func (g *Guard) buildFirstPrevote(height uint64) protocol.Ballot {
+	return protocol.Ballot{Version: g.config.GetVersion(), Height: height, Type: protocol.VotePrevote}
 }
 
 // CanSignAsMember reports whether the signing record would let a follower vote from the height of current.

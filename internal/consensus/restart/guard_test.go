@@ -39,19 +39,24 @@ func deriveKey(index int) *protocol.PrivateKey {
 	return protocol.NewKeyFromSeed([protocol.SeedSize]byte{byte(index)})
 }
 
+func newScript(t *testing.T) *script {
+	s := &script{t: t, disk: memfs.New()}
+	var members []protocol.Validator
+	for index := range validatorCount {
+		s.keys = append(s.keys, deriveKey(index).PublicKey())
+		members = append(members, protocol.Validator{PublicKey: s.keys[index], Power: 1, Operator: "operator"})
+	}
+	var err error
+	s.validators, err = protocol.NewValidatorSet(members)
+	require.NoError(t, err)
+	return s
+}
+
 // TestScripts runs testdata/. Each command prints its effects and then the mode. The flag
 // -rewrite regenerates that output.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{t: t, disk: memfs.New()}
-		var members []protocol.Validator
-		for index := range validatorCount {
-			s.keys = append(s.keys, deriveKey(index).PublicKey())
-			members = append(members, protocol.Validator{PublicKey: s.keys[index], Power: 1, Operator: "operator"})
-		}
-		var err error
-		s.validators, err = protocol.NewValidatorSet(members)
-		require.NoError(t, err)
+		s := newScript(t)
 		require.NoError(t, signer.CreateRecord(s.disk, "/signer", s.keys[0]))
 		datadriven.RunTest(t, path, func(_ *testing.T, command *datadriven.TestData) string {
 			output := s.performEffects(s.runCommand(command))
@@ -124,7 +129,7 @@ func (s *script) startProcess(command *datadriven.TestData) {
 		require.NoError(s.t, s.signer.OverrideFence())
 	}
 	s.now, s.nonce, s.table = 0, s.nonce+1, peers.NewTable(s.keys[0], 1, nil, s)
-	s.guard = NewGuard(Config{Key: s.keys[0], Genesis: genesis, Nonce: s.nonce, GetSignerState: s.signer.GetState})
+	s.guard = NewGuard(Config{Key: s.keys[0], Genesis: genesis, Nonce: s.nonce, GetSignerState: s.signer.GetState, GetVersion: func() protocol.Version { return 1 }})
 }
 
 func (s *script) performEffects(effects effect.List) (output string) {

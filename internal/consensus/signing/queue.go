@@ -22,19 +22,23 @@ type Entry struct {
 	Lock *protocol.Certificate
 	// Unlock is set for a prevote.
 	Unlock signer.Unlock
+	// Early is the header of the ballot's block if its parent is not committed, and otherwise nil.
+	Early *protocol.Header
 	// Message is a wire.Vote or a wire.Proposal without its vote. It is nil if the ballot is only recorded.
 	Message wire.Message
 	// Signature is set by HandleReply.
 	Signature protocol.Signature
 }
 
-// batch is a request with the entries of its ballots.
+func (e Entry) isEarly() bool { return e.Early != nil }
+
+// batch is a request with the entries of its ballots, in ascending order of step. So the early ones are last.
 type batch struct {
 	request signer.Request
 	entries []Entry
 }
 
-// Queue has at most one request in flight, so the signer sees the ballots in the order in which they were cast, on any
+// Queue has at most one request in flight, so the signer sees the ballots of each height in the order in which they were cast, on any
 // transport. Whatever is added meanwhile forms the next request, and shares its fsync.
 type Queue struct {
 	// state is that of the last reply, with the fence of the unanswered requests applied.
@@ -87,14 +91,26 @@ func (q *Queue) SetFence(height uint64) {
 	q.state = q.state.ApplyFence(q.waiting.request)
 }
 
-// AddEntry queues a ballot that follows all earlier ones. It replaces a waiting ballot of the same type, as it would in
-// the record and in resends: an unsigned vote is a lost message. So at most four ballots wait, however slow the signer.
+// AddEntry queues a ballot that follows all earlier ones of its height. It replaces a waiting ballot of the same height and type, as
+// it would in the record and in resends: an unsigned vote is a lost message. So at most six ballots wait, however slow the signer.
+//
+// An ordinary ballot shows that its parent is committed, so the waiting early ballots of its height become ordinary.
 func (q *Queue) AddEntry(added Entry) {
-	if last, found := q.FindLastWaiting(); found && (last.Height != added.Ballot.Height || last.CompareStep(added.Ballot) >= 0) {
-		panic(fmt.Sprintf("signing: ballot %+v does not follow the waiting ballot %+v at its height", added.Ballot, last))
+	height, entries := added.Ballot.Height, q.waiting.entries
+	for index, waiting := range entries {
+		isSameHeight := waiting.Ballot.Height == height
+		isParent := added.isEarly() && !waiting.isEarly() && waiting.Ballot.Height+1 == height
+		isChild := !added.isEarly() && waiting.isEarly() && waiting.Ballot.Height == height+1
+		if !isParent && !isChild && (!isSameHeight || waiting.Ballot.CompareStep(added.Ballot) >= 0) {
+			panic(fmt.Sprintf("signing: ballot %+v does not follow the waiting ballot %+v at its height", added.Ballot, waiting.Ballot))
+		}
+		if isSameHeight && added.isEarly() != waiting.isEarly() {
+			entries[index].Early, added.Early = nil, nil
+		}
 	}
-	q.DropWaiting(func(ballot protocol.Ballot) bool { return ballot.Type == added.Ballot.Type })
+	q.DropWaiting(func(ballot protocol.Ballot) bool { return ballot.Height == height && ballot.Type == added.Ballot.Type })
 	q.waiting.entries = append(q.waiting.entries, added)
+	slices.SortFunc(q.waiting.entries, func(a, b Entry) int { return a.Ballot.CompareStep(b.Ballot) })
 }
 
 // DropWaiting removes the ballots that no request holds yet and that satisfy isObsolete.
@@ -102,25 +118,48 @@ func (q *Queue) DropWaiting(isObsolete func(protocol.Ballot) bool) {
 	q.waiting.entries = slices.DeleteFunc(q.waiting.entries, func(entry Entry) bool { return isObsolete(entry.Ballot) })
 }
 
-// FindLastWaiting returns the last ballot that no request holds yet.
+// FindLastWaiting returns the last ordinary ballot that no request holds yet.
 func (q *Queue) FindLastWaiting() (protocol.Ballot, bool) {
-	if len(q.waiting.entries) == 0 {
-		return protocol.Ballot{}, false
+	for _, entry := range slices.Backward(q.waiting.entries) {
+		if !entry.isEarly() {
+			return entry.Ballot, true
+		}
 	}
-	return q.waiting.entries[len(q.waiting.entries)-1].Ballot, true
+	return protocol.Ballot{}, false
+}
+
+// dropUnsupportedEarlyEntries removes the early ballots whose parent is not the lock that the waiting ballots leave. The signer would refuse
+// the whole request. A later precommit has replaced that of the parent, or the parent's precommit was dropped or never cast.
+func (q *Queue) dropUnsupportedEarlyEntries() {
+	lock := q.state.Lock
+	for _, entry := range q.waiting.entries {
+		if entry.Ballot.Type == protocol.VotePrecommit {
+			lock = entry.Lock
+		}
+	}
+	q.waiting.entries = slices.DeleteFunc(q.waiting.entries, func(entry Entry) bool {
+		return entry.isEarly() && !signer.EarlyBallot{Ballot: entry.Ballot, Header: *entry.Early}.Extends(lock)
+	})
 }
 
 // CanStartRequest reports whether TakeRequest would return the waiting ballots.
 func (q *Queue) CanStartRequest() bool { return q.unanswered == nil && q.hasWaiting() }
 
 // TakeRequest returns the request to send at now, if there is one. The caller then calls HandleReply or HandleUnavailable.
-// validatorIndex is this node's at the height of the waiting ballots.
+// validatorIndex is this node's at the height of FindLastWaiting.
 func (q *Queue) TakeRequest(now time.Duration, validatorIndex uint16) (signer.Request, bool) {
+	if q.unanswered == nil {
+		q.dropUnsupportedEarlyEntries()
+	}
 	switch {
 	case q.CanStartRequest():
 		started := q.waiting
 		started.request.ValidatorIndex = validatorIndex
 		for _, entry := range started.entries {
+			if entry.isEarly() {
+				started.request.EarlyBallots = append(started.request.EarlyBallots, signer.EarlyBallot{Ballot: entry.Ballot, Header: *entry.Early})
+				continue
+			}
 			started.request.Ballots = append(started.request.Ballots, entry.Ballot)
 			switch entry.Ballot.Type {
 			case protocol.VotePrecommit:

@@ -106,7 +106,7 @@ func (i *instance) CallSigner(request signer.Request, done func(signer.Reply, er
 		s.addConfirmation(s.requestStaleFlag)
 	default:
 		request.Sender, request.Nonce, request.Epoch = s.process, i.role.granted.Nonce, i.role.granted.Epoch
-		earlierBallots := s.knownBallots
+		earlierBallots := s.knownRecord.ListBallots()
 		i.Host.CallSigner(request, func(reply signer.Reply, err error) {
 			if err == nil && i.isCurrent() {
 				s.checkForRestore(reply.State, earlierBallots)

@@ -33,9 +33,9 @@ type poller struct {
 	signerState signer.State
 	// confirmations wait for a poll that has not begun.
 	confirmations []func()
-	// knownBallots are the latest that any reply has held.
-	knownBallots []protocol.Ballot
-	marksStale   bool
+	// knownRecord holds only the latest ballots, early or not, that any reply has held.
+	knownRecord signer.Record
+	marksStale  bool
 	// confirmedNonce is the signer's nonce at the last handshake that either node is known to have completed.
 	confirmedNonce uint64
 }
@@ -69,7 +69,7 @@ func (s *Supervisor) sendPoll(grant *signer.Grant) {
 		s.confirmedNonce = s.role.granted.Nonce
 	}
 	request := signer.Request{Sender: s.process, Note: s.buildNote().encode(), Nonce: s.signerState.Nonce, Grant: grant, MarksStale: s.marksStale}
-	sentAt, sentRole, confirmations, earlierBallots := s.host.Now(), s.role, s.confirmations, s.knownBallots
+	sentAt, sentRole, confirmations, earlierBallots := s.host.Now(), s.role, s.confirmations, s.knownRecord.ListBallots()
 	s.isPolling, s.polledAt, s.pollAt, s.confirmations = true, sentAt, sentAt+pollInterval, nil
 	s.host.CallSigner(request, func(reply signer.Reply, err error) {
 		s.isPolling = false
@@ -125,7 +125,7 @@ func (s *Supervisor) handlePollError(err error) {
 	}
 }
 
-// handlePollReply takes the knownBallots from the start of the poll as earlierBallots.
+// handlePollReply takes the ballots of knownRecord from the start of the poll as earlierBallots.
 func (s *Supervisor) handlePollReply(request signer.Request, state signer.State, earlierBallots []protocol.Ballot, isAccepted bool) {
 	if s.pollErr != nil {
 		s.logger.Info("the signer is reachable again")
@@ -133,10 +133,10 @@ func (s *Supervisor) handlePollReply(request signer.Request, state signer.State,
 	previous := s.signerState
 	s.signerState, s.pollErr = state, nil
 	if request.MarksStale && isAccepted {
-		s.marksStale, s.knownBallots, earlierBallots = false, nil, nil
+		s.marksStale, s.knownRecord, earlierBallots = false, signer.Record{}, nil
 	}
 	if state.Nonce != previous.Nonce {
-		earlierBallots = s.knownBallots // A ballot that was signed during this poll has an older nonce.
+		earlierBallots = s.knownRecord.ListBallots() // A ballot that was signed during this poll has an older nonce.
 	}
 	s.checkForRestore(state, earlierBallots)
 	s.recordBallots(state)
@@ -175,8 +175,8 @@ func (s *Supervisor) handleRefusal(err error) {
 }
 
 func (s *Supervisor) recordBallots(state signer.State) {
-	if known := (signer.Record{Ballots: s.knownBallots}); !state.IsStale && state.GetLastBallot().CompareStep(known.GetLastBallot()) > 0 {
-		s.knownBallots = state.Ballots
+	if latest := (signer.Record{Ballots: state.Ballots, EarlyBallots: state.EarlyBallots}); !state.IsStale && !latest.Precedes(s.knownRecord) {
+		s.knownRecord = latest
 	}
 }
 
@@ -186,7 +186,7 @@ func (s *Supervisor) checkForRestore(state signer.State, signed []protocol.Ballo
 	isForgotten := func(ballot protocol.Ballot) bool { return !state.Covers(ballot) }
 	switch {
 	case state.IsStale || !state.HasRecord || state.IsOverridden:
-		s.knownBallots = nil
+		s.knownRecord = signer.Record{}
 	case !s.marksStale && slices.ContainsFunc(signed, isForgotten):
 		s.logger.Error("the signer's record lacks a ballot that it has signed, so it signs nothing before a fence")
 		s.requestStaleFlag()

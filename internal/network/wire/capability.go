@@ -97,6 +97,8 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindRangeProposal:        CapabilityLanes,
 	KindRangeOutline:         CapabilityLanes,
 	KindRangeVotes:           CapabilityLanes,
+	// Only a key that has voted in protocol version 6 gets this kind.
+	KindOverlapHelloReply: CapabilityLanes,
 }
 
 // GetOfferedCapabilities returns what a node of release offers to its peers.

@@ -29,16 +29,32 @@ type HelloReply struct {
 	Height uint64
 	// LastVote is the latest vote that the sender received from the recipient's key.
 	LastVote *protocol.Vote
+	// ParentVote is the latest one of the height before. It is set only if LastVote can be early, and so may be the older of the two.
+	ParentVote *protocol.Vote
 }
 
 // Kind implements Message.
-func (HelloReply) Kind() Kind { return KindHelloReply }
+func (m HelloReply) Kind() Kind {
+	if m.ParentVote != nil {
+		return KindOverlapHelloReply
+	}
+	return KindHelloReply
+}
 
 // EncodeTo implements Message.
 func (m HelloReply) EncodeTo(w *codec.Writer) {
 	w.Uint64(m.Nonce)
 	w.Uint64(m.Height)
 	writeOptional(w, m.LastVote)
+	if m.ParentVote != nil {
+		m.ParentVote.EncodeTo(w)
+	}
+}
+
+func readOverlapHelloReply(r *codec.Reader) Message {
+	message, _ := readHelloReply(r).(HelloReply)
+	message.ParentVote = new(protocol.ReadVote(r))
+	return message
 }
 
 func readHelloReply(r *codec.Reader) Message {

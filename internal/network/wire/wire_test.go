@@ -92,6 +92,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Heartbeat{Height: 7, AcknowledgedHeight: 8},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},
+		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote, ParentVote: &prevote},
 		wire.Status{Height: 1, EarliestHeight: 2, ProposeFrom: 3, ProposeUntil: 4, Release: 5, Versions: []protocol.VersionDigest{{Version: 1}}},
 		wire.Vote{Vote: prevote, Certificate: &certificate},
 		wire.Proposal{Vote: proposal, Header: header, Contents: wire.Contents{Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}}},

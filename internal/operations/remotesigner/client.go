@@ -76,8 +76,8 @@ func (c *Client) Execute(request signer.Request) (signer.Reply, error) {
 	result, err := sendRequest[executeResult](c, c.recordTransport, callExecute, executeArgument{request, (*binaryLock)(request.Lock)})
 	reply := signer.Reply{Signatures: result.Signatures, State: result.State}
 	reply.State.Lock = (*protocol.Certificate)(result.Lock)
-	if err == nil && len(reply.Signatures) != len(request.Ballots) {
-		err = c.newUnavailableError(fmt.Errorf("the reply has %d signatures for %d ballots", len(reply.Signatures), len(request.Ballots)))
+	if err == nil && len(reply.Signatures) != len(request.ListBallots()) {
+		err = c.newUnavailableError(fmt.Errorf("the reply has %d signatures for %d ballots", len(reply.Signatures), len(request.ListBallots())))
 	}
 	if c.isAvailable.Store(!errors.Is(err, signer.ErrUnavailable)); reply.State.Nonce != 0 {
 		c.state.Store(&reply.State)

@@ -22,7 +22,8 @@ const (
 
 	// maxMessageSize is ten times a request with a lock of 1,000 validators.
 	maxMessageSize = 1 << 20
-	maxBallotCount = 4
+	// maxBallotCount allows one ballot of each type, and two early ones.
+	maxBallotCount = 6
 )
 
 type requestEnvelope[Argument any] struct {
@@ -82,6 +83,7 @@ var refusals = map[string]error{
 	"conflict":       signer.ErrConflict,
 	"regression":     signer.ErrRegression,
 	"missing_lock":   signer.ErrMissingLock,
+	"not_early":      signer.ErrNotEarly,
 	"locked":         signer.ErrLocked,
 	"revoked_epoch":  signer.ErrRevoked,
 	"outdated_nonce": signer.ErrOutdatedNonce,
@@ -109,13 +111,13 @@ func (e remoteError) Unwrap() error { return e.cause }
 
 // validateRequest rejects what JSON can express and the record's format cannot.
 func validateRequest(request signer.Request) error {
-	if len(request.Ballots) > maxBallotCount {
-		return fmt.Errorf("the request has %d ballots, maximum is %d", len(request.Ballots), maxBallotCount)
+	if len(request.ListBallots()) > maxBallotCount {
+		return fmt.Errorf("the request has %d ballots, maximum is %d", len(request.ListBallots()), maxBallotCount)
 	}
 	if len(request.Note) > signer.MaxNoteSize {
 		return fmt.Errorf("the note has %d bytes, maximum is %d", len(request.Note), signer.MaxNoteSize)
 	}
-	for _, ballot := range request.Ballots {
+	for _, ballot := range request.ListBallots() {
 		if _, err := codec.Decode(codec.Encode(ballot), protocol.ReadBallot); err != nil {
 			return fmt.Errorf("ballot: %w", err)
 		}

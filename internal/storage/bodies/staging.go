@@ -15,7 +15,7 @@ type stagedPayload struct {
 }
 
 // StagePayload writes transactions ahead, so that SaveBlock of a child of parent with the same transactions
-// writes only its header. Like SaveBlock it discards lower heights, so parent must be durable in the block log.
+// writes only its header. It discards the heights that SaveBlock would.
 // It does nothing once that height has a body, or if no file can be reused. Errors are left to SaveBlock.
 //
 // It changes only an obsolete file. That keeps the checksum of its old body until SaveBlock,
@@ -24,15 +24,16 @@ func (s *Store) StagePayload(parent protocol.Header, transactions protocol.Trans
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height := parent.Height + 1
-	if s.isClosed || height < s.maxHeight || slices.ContainsFunc(s.files, func(id bodyID) bool { return id.height == height }) {
+	if s.isClosed || height < s.minHeight || slices.ContainsFunc(s.files, func(id bodyID) bool { return id.height == height }) {
 		return
 	}
 	// A file without a hash may be unreadable, and SaveBlock truncates it.
-	index := slices.IndexFunc(s.files, func(id bodyID) bool { return id.height < height && id.hash != protocol.Hash{} })
+	minHeight := max(s.minHeight, computeMinHeight(height, parent.Version))
+	index := slices.IndexFunc(s.files, func(id bodyID) bool { return id.height < minHeight && id.hash != protocol.Hash{} })
 	if index < 0 {
 		return
 	}
-	s.maxHeight, s.staged = height, nil
+	s.minHeight, s.staged = minHeight, nil
 	// The size of a header changes only with the protocol version.
 	offset := computePayloadOffset(parent)
 	s.buffer = encodePayload(s.buffer, offset, transactions)

@@ -25,7 +25,7 @@ import (
 const (
 	// maxBodyFileCount bounds the distinct blocks saved at one height. A further one is refused.
 	maxBodyFileCount = 4096
-	// retainedBodyFileCount is the number of files kept for reuse after a height with many rounds.
+	// retainedBodyFileCount is the number of files kept for reuse after a height with many rounds. Overlapping heights alternate between them.
 	retainedBodyFileCount = 2
 	// bodyPrefixSize covers the length and the checksum of a body file.
 	bodyPrefixSize = 4 + checksum.Size
@@ -45,9 +45,10 @@ type Store struct {
 	fs        vfs.FS
 	directory string
 
-	mutex     sync.Mutex
-	files     []bodyID
-	maxHeight uint64
+	mutex sync.Mutex
+	files []bodyID
+	// minHeight is the lowest height whose bodies are kept.
+	minHeight uint64
 	buffer    []byte
 	// staged is nil unless buffer and one obsolete file hold its transactions.
 	staged   *stagedPayload
@@ -56,6 +57,15 @@ type Store struct {
 
 func computeBodyID(block *protocol.Block) bodyID {
 	return bodyID{block.Header.Height, block.Header.ComputeHash()}
+}
+
+// computeMinHeight returns the lowest height that may be uncommitted while a block of height and version is saved.
+// With overlapping heights, the parent may still need its locked body for any number of rounds.
+func computeMinHeight(height uint64, version protocol.Version) uint64 {
+	if version >= protocol.FirstOverlapVersion {
+		return max(height, 1) - 1
+	}
+	return height
 }
 
 func encodeBody(buffer []byte, block *protocol.Block) []byte {
@@ -98,8 +108,8 @@ func (s *Store) getPath(index int) string {
 	return filepath.Join(s.directory, "body-"+strconv.Itoa(index))
 }
 
-// Open loads the bodies in directory, which the caller has locked. signedHeight is that of the
-// last signed ballot, at which a file that returns EIO may still be needed.
+// Open loads the bodies in directory, which the caller has locked. signedHeight is the
+// highest of any signed ballot, at which a file that returns EIO may still be needed.
 func Open(fs vfs.FS, directory string, signedHeight uint64) (*Store, error) {
 	s := &Store{fs: fs, directory: directory}
 	if err := s.recoverFiles(signedHeight); err != nil {
@@ -126,10 +136,9 @@ func (s *Store) recoverFiles(signedHeight uint64) error {
 			if err := s.writeFile(index, contents, 0, vfs.OpenOrCreate); err != nil {
 				return err
 			}
-			id = computeBodyID(block)
+			id, s.minHeight = computeBodyID(block), max(s.minHeight, computeMinHeight(block.Header.Height, block.Header.Version))
 		}
 		s.files = append(s.files, id)
-		s.maxHeight = max(s.maxHeight, id.height)
 	}
 	return s.fs.SyncDirectory(s.directory)
 }
@@ -152,12 +161,12 @@ func (s *Store) DiscardBlocks() error {
 			return err
 		}
 	}
-	s.maxHeight = 0
+	s.minHeight = 0
 	return nil
 }
 
-// SaveBlock makes block durable before it is voted on. It discards the bodies of lower heights, so the parent must
-// already be durable in the block log. Saving a block again, or one below the highest saved height, does nothing.
+// SaveBlock makes block durable before it is voted on. It discards the bodies of lower heights, which must already be durable
+// in the block log, but from protocol.FirstOverlapVersion keeps those of the parent's height. Saving a block again, or one of a discarded height, does nothing.
 func (s *Store) SaveBlock(block *protocol.Block) error {
 	if err := s.saveBlock(block); err != nil {
 		return fmt.Errorf("save block body of height %d: %w", block.Header.Height, err)
@@ -172,11 +181,11 @@ func (s *Store) saveBlock(block *protocol.Block) error {
 	if s.isClosed {
 		return os.ErrClosed
 	}
-	if id.height < s.maxHeight || slices.Contains(s.files, id) {
+	if s.isObsolete(id) || slices.Contains(s.files, id) {
 		return nil
 	}
 	staged := s.staged
-	s.maxHeight, s.staged = id.height, nil
+	s.minHeight, s.staged = max(s.minHeight, computeMinHeight(id.height, block.Header.Version)), nil
 	if staged.matchesBlock(block) {
 		return s.completeStagedFile(staged, block.Header, id)
 	}
@@ -199,7 +208,7 @@ func (s *Store) saveBlock(block *protocol.Block) error {
 	return nil
 }
 
-func (s *Store) isObsolete(id bodyID) bool { return id.height < s.maxHeight }
+func (s *Store) isObsolete(id bodyID) bool { return id.height < max(s.minHeight, 1) }
 
 func (s *Store) addFile(id bodyID, contents []byte) error {
 	if len(s.files) == maxBodyFileCount {

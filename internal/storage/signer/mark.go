@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -20,17 +19,7 @@ import (
 // restore of that directory leaves the record behind its mark.
 type mark struct {
 	publicKey protocol.PublicKey
-	// step holds only a height, a round and a type.
-	step protocol.Ballot
-}
-
-// getHighestStep returns the last step that the record's ballots or its fence account for.
-func (r Record) getHighestStep() protocol.Ballot {
-	last := r.GetLastBallot()
-	if r.FenceHeight > 0 && r.FenceHeight >= last.Height {
-		return protocol.Ballot{Height: r.FenceHeight, Round: math.MaxUint32, Type: protocol.VoteTimeout}
-	}
-	return protocol.Ballot{Height: last.Height, Round: last.Round, Type: last.Type}
+	step      signingStep
 }
 
 // EncodeTo implements codec.Encoder.
@@ -38,11 +27,11 @@ func (m mark) EncodeTo(w *codec.Writer) {
 	m.publicKey.EncodeTo(w)
 	w.Uint64(m.step.Height)
 	w.Uint32(m.step.Round)
-	w.Uint8(uint8(m.step.Type))
+	w.Uint8(m.step.packTypes())
 }
 
 func readMark(r *codec.Reader) mark {
-	return mark{protocol.ReadPublicKey(r), protocol.Ballot{Height: r.Uint64(), Round: r.Uint32(), Type: protocol.VoteType(r.Uint8())}}
+	return mark{protocol.ReadPublicKey(r), newSigningStep(r.Uint64(), r.Uint32(), r.Uint8())}
 }
 
 // markFile stores a mark. It is written only after the record is durable, so no crash leaves it
@@ -54,7 +43,7 @@ type markFile struct {
 	file      vfs.File
 	accessErr error
 	// step is zero if the file is missing or unreadable, or a power loss has torn it.
-	step protocol.Ballot
+	step signingStep
 	// isUnreadable is set from an EIO in open until the next write. The file may be ahead of the record.
 	isUnreadable atomic.Bool
 }
@@ -142,12 +131,12 @@ func (f *markFile) close() error {
 }
 
 // writeMark stores step in the mark file and in the name of the step file. The caller holds writeMutex.
-func (s *Signer) writeMark(step protocol.Ballot) error {
+func (s *Signer) writeMark(step signingStep) error {
 	if err := errors.Join(s.stepFile.renameTo(step), s.markFile.write(mark{s.key.PublicKey(), step})); err != nil {
 		return fmt.Errorf("store high-water mark: %w", err)
 	}
 	// A fence is no vote, so it must not make the intact record on another disk stale.
-	if step.Round != math.MaxUint32 || step.CompareStep(s.volatileMark.file.step) < 0 {
+	if !step.isFence() || step.compare(s.volatileMark.file.step) < 0 {
 		s.volatileMark.write(mark{s.key.PublicKey(), step})
 	}
 	return nil
@@ -180,10 +169,10 @@ func (s *Signer) syncMark() error {
 func (s *Signer) getForgottenCommitHeight() (height uint64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	for _, step := range []protocol.Ballot{s.markFile.step, s.stepFile.step} {
-		// A ballot is one height above the head, and a fence two.
+	for _, step := range []signingStep{s.markFile.step, s.stepFile.step} {
+		// An ordinary ballot is one height above the head, and a fence two.
 		distance := uint64(1)
-		if step.Round == math.MaxUint32 {
+		if step.isFence() {
 			distance = 2
 		}
 		if step.Height > max(distance, s.Record().getHighestStep().Height) {

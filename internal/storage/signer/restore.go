@@ -28,7 +28,7 @@ type loadedRecord struct {
 	binding  fileBinding
 	readFrom vfs.FileOrigin
 	// stepFileStep is the name of the last step file beside the record.
-	stepFileStep protocol.Ballot
+	stepFileStep signingStep
 }
 
 func readOrigin(fs vfs.FS, path string, mode vfs.OpenMode) (vfs.FileOrigin, error) {
@@ -41,8 +41,8 @@ func readOrigin(fs vfs.FS, path string, mode vfs.OpenMode) (vfs.FileOrigin, erro
 }
 
 // checkReaches returns ErrRestored if the record ends before step, which the file at path shows as signed.
-func (r Record) checkReaches(step protocol.Ballot, path string) error {
-	if last := r.getHighestStep(); last.CompareStep(step) < 0 {
+func (r Record) checkReaches(step signingStep, path string) error {
+	if last := r.getHighestStep(); !last.reaches(step) {
 		return fmt.Errorf("%w: it ends at height %d, before the last vote in %s, at height %d", ErrRestored, last.Height, path, step.Height)
 	}
 	return nil

@@ -17,6 +17,7 @@ var (
 	ErrRegression  = errors.New("ballot precedes the last signed ballot")
 	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
 	ErrLocked      = errors.New("prevote contradicts the lock")
+	ErrNotEarly    = errors.New("ballot cannot be signed before its parent commits")
 )
 
 // ErrUnavailable means that a request or its reply was lost, so the request may or may not have been executed. The
@@ -32,12 +33,13 @@ type Service interface {
 
 // Request changes the signing record. Its parts apply in the order of the fields. The zero value only reads the State.
 type Request struct {
-	// Fence, unless it is nil, forbids signing at or below that height. It creates a missing
+	// Fence, unless it is nil, forbids signing at or below that height, and the early ballots of the next. It creates a missing
 	// record, clears the stale flag, ends an override and never lowers the fence.
 	Fence *uint64
 	// MarksStale forbids signing until the next fence or override.
 	MarksStale bool
-	// Ballots are of one height and of distinct types, and ascend by round and type. Each must follow the last signed ballot, or be in Record.Ballots.
+	// Ballots are of one height and of distinct types, and ascend by round and type. Each must follow the last signed ballot, or be in the record.
+	// Early ballots of the next height do not count for that. The node has committed the parent.
 	Ballots []protocol.Ballot
 	// Lock is the prevote certificate of the precommit in Ballots. If Ballots also holds that prevote, the stored copy
 	// gets its signature at ValidatorIndex. So the prevote that completes a certificate shares an fsync with the precommit.
@@ -45,6 +47,8 @@ type Request struct {
 	ValidatorIndex uint16
 	// Unlock belongs to the prevote in Ballots.
 	Unlock Unlock
+	// EarlyBallots ascend by type. Each must extend the lock that Ballots leave, or be in the record.
+	EarlyBallots []EarlyBallot
 
 	// Only a Shared signer reads the other fields.
 
@@ -60,7 +64,7 @@ type Request struct {
 
 // Reply answers a Request.
 type Reply struct {
-	// Signatures has one entry for each of Request.Ballots.
+	// Signatures has one entry for each of Request.ListBallots.
 	Signatures []protocol.Signature
 	State      State
 }
@@ -80,6 +84,15 @@ type State struct {
 
 // ChangesFence reports whether the request sets the fence or the stale flag.
 func (r Request) ChangesFence() bool { return r.Fence != nil || r.MarksStale }
+
+// ListBallots returns Ballots, followed by the ballots of EarlyBallots.
+func (r Request) ListBallots() []protocol.Ballot {
+	ballots := slices.Clone(r.Ballots)
+	for _, early := range r.EarlyBallots {
+		ballots = append(ballots, early.Ballot)
+	}
+	return ballots
+}
 
 // ApplyFence returns the state after the fence and the stale flag of request.
 func (s State) ApplyFence(request Request) State {
@@ -112,20 +125,21 @@ func (s *Signer) Execute(request Request) (Reply, error) {
 	defer s.writeMutex.Unlock()
 	record, isChanged := s.getRecordOrZero(), request.ChangesFence()
 	record.Record = record.withFence(request)
-	if len(request.Ballots) > 0 && (record.IsStale || (!s.HasRecord() && !isChanged)) {
+	ballots := request.ListBallots()
+	if len(ballots) > 0 && (record.IsStale || (!s.HasRecord() && !isChanged)) {
 		return Reply{}, fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
 	}
-	lock, signatures := request.Lock, make([]protocol.Signature, len(request.Ballots))
-	for index, ballot := range request.Ballots {
-		if ballot.Height <= record.FenceHeight {
+	lock, signatures := request.Lock, make([]protocol.Signature, len(ballots))
+	for index, ballot := range ballots {
+		if record.IsFenced(ballot) {
 			return Reply{}, fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
 		}
-		if first := request.Ballots[0]; ballot.Height != first.Height {
+		if first := ballots[0]; index < len(request.Ballots) && ballot.Height != first.Height {
 			return Reply{}, fmt.Errorf("one request holds the %s and the %s, expected one height", describeBallot(first), describeBallot(ballot))
 		}
-		if !slices.Contains(record.Ballots, ballot) {
-			updated, err := record.withBallot(ballot, lock)
-			if err = cmp.Or(err, record.checkLock(ballot, request.Unlock)); err != nil {
+		if !slices.Contains(record.ListBallots(), ballot) {
+			updated, err := record.withRequestedBallot(request, index, lock)
+			if err != nil {
 				return Reply{}, err
 			}
 			record, isChanged = updated, true
@@ -144,6 +158,15 @@ func (s *Signer) Execute(request Request) (Reply, error) {
 		}
 	}
 	return Reply{Signatures: signatures, State: s.GetState()}, nil
+}
+
+// withRequestedBallot returns the record after signing the entry of request.ListBallots at index.
+func (r storedRecord) withRequestedBallot(request Request, index int, lock *protocol.Certificate) (storedRecord, error) {
+	if index >= len(request.Ballots) {
+		return r.withEarlyBallot(request.EarlyBallots[index-len(request.Ballots)])
+	}
+	updated, err := r.withBallot(request.Ballots[index], lock)
+	return updated, cmp.Or(err, r.checkLock(request.Ballots[index], request.Unlock))
 }
 
 // completeLock returns a copy, so that the caller of a failed request never sees signature.

@@ -123,7 +123,7 @@ func (s *Shared) getState() State {
 
 func (s *Shared) admitRequest(request Request) error {
 	s.recordRequest(request)
-	isSigning := len(request.Ballots) > 0 || request.Fence != nil
+	isSigning := len(request.ListBallots()) > 0 || request.Fence != nil
 	switch {
 	case !isSigning && request.Grant == nil:
 		return nil

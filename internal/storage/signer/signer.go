@@ -37,7 +37,7 @@ var ErrReadableAgain = errors.New("the signing record or its mark is readable ag
 // ErrCorrupt is wrapped by the result of Signer.Defect.
 var ErrCorrupt = errors.New("signing record is corrupt")
 
-// Signer is the Service over local files. It signs ballots in strictly increasing order. It is safe for concurrent use, and its
+// Signer is the Service over local files. It signs the ballots of each height in strictly increasing order. It is safe for concurrent use, and its
 // read-only methods never wait for the disk.
 type Signer struct {
 	key           protocol.Signer
@@ -156,7 +156,7 @@ func (s *Signer) recoverRecord() error {
 	checked := *cmp.Or(record, &loadedRecord{storedRecord: storedRecord{publicKey: s.key.PublicKey()}})
 	checked.stepFileStep = s.stepFile.step
 	step, rollbackErr := s.volatileMark.detectRollback(checked)
-	if rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
+	if rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.compare(step) < 0 {
 		// A start after a reboot reads only the mark file.
 		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
 			return fmt.Errorf("store high-water mark: %w", err)

@@ -6,18 +6,17 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/protocol"
 )
 
 const stepFileFormat = "step-%d-%d-%d"
 
-// stepFile is an empty file beside the record, whose name holds the last signed height, round and
-// vote type. A restore cannot take a name back: copying over the directory leaves the later name,
+// stepFile is an empty file beside the record, whose name holds the record's
+// signingStep. A restore cannot take a name back: copying over the directory leaves the later name,
 // and mirroring it deletes the file whose identity the record holds. See journal/restored-disks.md.
 type stepFile struct {
 	fs        vfs.FS
 	directory string
-	step      protocol.Ballot
+	step      signingStep
 	identity  vfs.FileIdentity
 }
 
@@ -29,7 +28,9 @@ func listStepFiles(fs vfs.FS, directory string) (files []stepFile, err error) {
 	}
 	for _, name := range names {
 		file := stepFile{fs: fs, directory: directory}
-		_, err := fmt.Sscanf(name, stepFileFormat, &file.step.Height, &file.step.Round, &file.step.Type)
+		var types uint8
+		_, err := fmt.Sscanf(name, stepFileFormat, &file.step.Height, &file.step.Round, &types)
+		file.step = newSigningStep(file.step.Height, file.step.Round, types)
 		if err != nil || name != filepath.Base(file.getPath()) {
 			continue
 		}
@@ -38,7 +39,7 @@ func listStepFiles(fs vfs.FS, directory string) (files []stepFile, err error) {
 		}
 		files = append(files, file)
 	}
-	slices.SortFunc(files, func(a, b stepFile) int { return a.step.CompareStep(b.step) })
+	slices.SortFunc(files, func(a, b stepFile) int { return a.step.compare(b.step) })
 	return files, nil
 }
 
@@ -59,7 +60,7 @@ func keepLastStepFile(fs vfs.FS, directory string, files []stepFile) (last stepF
 }
 
 func (f *stepFile) getPath() string {
-	return filepath.Join(f.directory, fmt.Sprintf(stepFileFormat, f.step.Height, f.step.Round, f.step.Type))
+	return filepath.Join(f.directory, fmt.Sprintf(stepFileFormat, f.step.Height, f.step.Round, f.step.packTypes()))
 }
 
 func (f *stepFile) readIdentity(mode vfs.OpenMode) error {
@@ -69,7 +70,7 @@ func (f *stepFile) readIdentity(mode vfs.OpenMode) error {
 }
 
 // renameTo does not sync the directory.
-func (f *stepFile) renameTo(step protocol.Ballot) error {
+func (f *stepFile) renameTo(step signingStep) error {
 	if step == f.step {
 		return nil
 	}

@@ -28,7 +28,7 @@ func loadSupersededMarks(fs vfs.FS, signerDirectory string) *supersededMarks {
 }
 
 func formatSupersededMark(m *volatileMark) string {
-	return fmt.Sprintf("%d %d %d %d\n", m.origin.birthTimeNs, m.file.step.Height, m.file.step.Round, m.file.step.Type)
+	return fmt.Sprintf("%d %d %d %d\n", m.origin.birthTimeNs, m.file.step.Height, m.file.step.Round, m.file.step.packTypes())
 }
 
 func (s *supersededMarks) containsMark(m *volatileMark) bool {

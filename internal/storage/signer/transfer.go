@@ -58,6 +58,5 @@ func (s *Signer) ImportRecord(exported []byte, replacesStale bool) error {
 }
 
 func (r Record) coversRecord(other Record) bool {
-	return r.getHighestStep().CompareStep(other.getHighestStep()) >= 0 &&
-		!slices.ContainsFunc(other.Ballots, func(ballot protocol.Ballot) bool { return !r.Covers(ballot) })
+	return !r.Precedes(other) && !slices.ContainsFunc(other.ListBallots(), func(ballot protocol.Ballot) bool { return !r.Covers(ballot) })
 }

@@ -110,9 +110,9 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 
 // detectRollback is checkRecord for every mark, because the lost votes may have used another runtime
 // directory than this node or the image names. It returns the highest step that is ahead of record.
-func (m *volatileMark) detectRollback(record loadedRecord) (highest protocol.Ballot, rollbackErr error) {
+func (m *volatileMark) detectRollback(record loadedRecord) (highest signingStep, rollbackErr error) {
 	for _, checked := range m.listMarks() {
-		if err := checked.checkRecord(record); err != nil && highest.CompareStep(checked.file.step) < 0 {
+		if err := checked.checkRecord(record); err != nil && highest.compare(checked.file.step) < 0 {
 			highest, rollbackErr = checked.file.step, err
 		}
 	}

@@ -166,10 +166,10 @@ func falsifyHeight(p *process, message wire.Message, recipients []protocol.Publi
 		if !isReply {
 			return false
 		}
-		forged.Payload = codec.Encode(wire.HelloReply{Nonce: reply.Nonce})
+		forged.PayloadKind, forged.Payload = wire.KindHelloReply, codec.Encode(wire.HelloReply{Nonce: reply.Nonce})
 		s.sendMessage(p, forged, recipients)
 	case wire.HelloReply:
-		forged.Height, forged.LastVote = height, nil
+		forged.Height, forged.LastVote, forged.ParentVote = height, nil, nil
 		s.sendMessage(p, forged, recipients)
 	case wire.Vote:
 		timeout := protocol.Ballot{

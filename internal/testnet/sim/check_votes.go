@@ -94,7 +94,7 @@ func (p *process) recordReportedVote(vote *protocol.Vote) {
 }
 
 func (v *voteHistory) markRestored(voter *host) {
-	for height := range voter.lostHeight + 2 {
+	for height := range voter.lostHeight + 3 {
 		ballots := v.ballots[voterHeight{voter, height}]
 		for index := range ballots {
 			ballots[index].isForgotten = ballots[index].isForgotten || ballots[index].sentAt >= voter.backedUpAt
@@ -111,7 +111,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	if p.host.isByzantine || p.host.pair != nil {
 		return
 	}
-	p.host.signedHeight = max(p.host.signedHeight, vote.Height)
+	p.host.signedHeight = max(p.host.signedHeight, vote.GetProvenHeight()+1)
 	if sent := s.votes.findSent(p.host, vote.Ballot); sent != nil {
 		if sent.isForgotten {
 			sent.sentAt, sent.isForgotten = s.now, false
@@ -240,23 +240,27 @@ func (s *simulation) checkDurability(p *process, ballot protocol.Ballot) {
 	requireNoError(err)
 	store, err := bodies.Open(disk, config.SignerDirectory(homeDirectory), 0)
 	requireNoError(err)
-	blocks, err := store.LoadBlocks(ballot.Height)
-	requireNoError(err)
 	log, err := blocklog.Open(disk, config.BlocksDirectory(homeDirectory), s.getLogOptions())
 	requireNoError(err)
 
-	hasBody := slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })
-	// A vote can return from the signer after its block has moved to the log.
-	if committed, err := log.ReadHeader(ballot.Height); err == nil && committed.Header.ComputeHash() == ballot.BlockHash {
-		hasBody = true
+	hasBody := func(voted protocol.Ballot) bool {
+		// A vote can return from the signer after its block has moved to the log.
+		if committed, err := log.ReadHeader(voted.Height); err == nil && committed.Header.ComputeHash() == voted.BlockHash {
+			return true
+		}
+		blocks, err := store.LoadBlocks(voted.Height)
+		requireNoError(err)
+		return slices.ContainsFunc(blocks, func(block *protocol.Block) bool { return block.Header.ComputeHash() == voted.BlockHash })
 	}
 	var missing string
-	switch record := recovered.Record(); {
-	case !slices.Contains(record.Ballots, ballot):
+	switch record, isEarly := recovered.Record(), log.Height()+1 < ballot.Height; {
+	case !slices.Contains(record.ListBallots(), ballot):
 		missing = "signing record"
-	case log.Height()+1 < ballot.Height:
+	case log.Height() < ballot.GetProvenHeight(), isEarly && !slices.Contains(record.EarlyBallots, ballot):
 		missing = "parent block"
-	case (ballot.Type == protocol.VotePrevote || ballot.Type == protocol.VotePrecommit) && !hasBody:
+	case isEarly && (record.Lock == nil || !hasBody(record.Lock.Ballot)):
+		missing = "parent's lock and body"
+	case (ballot.Type == protocol.VotePrevote || ballot.Type == protocol.VotePrecommit) && !hasBody(ballot):
 		missing = "block body"
 	case ballot.Type == protocol.VotePrecommit && (record.Lock == nil || record.Lock.Round != ballot.Round):
 		missing = "lock"

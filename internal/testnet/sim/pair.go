@@ -37,7 +37,7 @@ type pair struct {
 	// service is nil until stoppedUntil.
 	service      *signer.Shared
 	stoppedUntil time.Duration
-	// signedHeight is the highest height of any released signature.
+	// signedHeight is the highest height of any released signature. A ballot that can be early counts for the height before.
 	signedHeight uint64
 }
 
@@ -107,7 +107,7 @@ func (p *process) callSharedSigner(request signer.Request, done func(signer.Repl
 		reply, err := signer.Reply{}, signer.ErrUnavailable
 		if service := s.getSignerService(p.host.pair); service != nil {
 			if reply, err = service.Execute(request); err == nil {
-				s.checkReleasedBallots(p, request.Ballots)
+				s.checkReleasedBallots(p, request.ListBallots())
 			}
 		}
 		if !isLost() {
@@ -125,7 +125,7 @@ func (s *simulation) checkReleasedBallots(p *process, ballots []protocol.Ballot)
 			continue
 		}
 		key := voterHeight{shared.hosts[0], ballot.Height}
-		shared.signedHeight = max(shared.signedHeight, ballot.Height)
+		shared.signedHeight = max(shared.signedHeight, ballot.GetProvenHeight()+1)
 		s.votes.power[ballot] += getPower(s.ledger.getValidators(ballot.Height), p.host)
 		for _, earlier := range s.votes.ballots[key] {
 			s.checkVotePair(p, earlier.Ballot, ballot)

@@ -76,7 +76,7 @@ func (p *process) executeSignerRequest(request signer.Request, done func(signer.
 		if p.crashesAtSignerStage(beforeSignerReply) {
 			return
 		}
-		if len(reply.Signatures) > 0 && request.Ballots[0].Height <= p.height {
+		if len(reply.Signatures) > 0 && request.ListBallots()[0].Height <= p.height {
 			s.incrementCounter("branch/signer_reply_after_commit")
 		}
 		done(reply, err)

@@ -124,7 +124,7 @@ var mutations = []mutation{
 	{"file_identity_ignored", "internal/platform/vfs/identity.go",
 		"return i.Inode == other.Inode && ", "return true || i.Inode == other.Inode && "},
 	{"high_water_mark_ignored", "internal/storage/signer/restore.go",
-		"last.CompareStep(step) < 0", "false"},
+		"!last.reaches(step)", "false"},
 	{"stale_record_replies", "internal/consensus/restart/guard.go",
 		"if g.isRecordStale && !g.isComplete {\n\t\treturn nil", "if g.isRecordStale && !g.isComplete && len(g.getRecord().Ballots) == 0 {\n\t\treturn nil"},
 	{"current_without_probe", "internal/consensus/peers/availability.go",
