@@ -274,20 +274,26 @@ func verifyBlockBody(certified *protocol.CertifiedHeader, message *nerovav1.Stre
 	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results, receiptsTree: tree}, nil
 }
 
-// selectEntries returns the successful transactions from firstIndex that are selected.
-// It fails on a format of a later release, which might be one.
-func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Payment) bool) (entries []StatementEntry, _ error) {
+// selectEntries returns the transactions from firstIndex that filter selects.
+// It fails on a success in a format of a later release, which might be one.
+func (b *Block) selectEntries(firstIndex int, filter entryFilter) (entries []StatementEntry, _ error) {
 	for index := firstIndex; index < len(b.Transactions); index++ {
-		if b.Results[index].Code != protocol.ResultSucceeded {
+		if !filter.acceptsResult(b.Results[index]) {
 			continue
 		}
+		hasSucceeded := b.Results[index].Code == protocol.ResultSucceeded
 		decoded, err := payment.Decode(b.Transactions[index].Body())
-		if err != nil {
+		if err != nil && hasSucceeded {
 			return nil, fmt.Errorf("transaction %d of height %d: %w", index, b.Header.Height, err)
-		} else if isSelected(decoded) {
-			decoded.Preimage = slices.Clone(decoded.Preimage) // It would retain the block.
-			entries = append(entries, StatementEntry{*b.copyTransaction(index), decoded, decoded.Legs})
+		} else if err != nil || !filter.isSelected(decoded) {
+			continue
 		}
+		decoded.Preimage = slices.Clone(decoded.Preimage) // It would retain the block.
+		entry := StatementEntry{CommittedTransaction: *b.copyTransaction(index), Payment: decoded}
+		if hasSucceeded {
+			entry.MovedLegs = decoded.Legs
+		}
+		entries = append(entries, entry)
 	}
 	return entries, nil
 }

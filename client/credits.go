@@ -1,12 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"iter"
-	"maps"
-	"math"
 	"slices"
 
 	"nerova.example/ledger/protocol"
@@ -20,8 +16,8 @@ type CreditQuery struct {
 	From Position
 	// ToHeight is the last height. With 0 the stream follows the chain.
 	ToHeight uint64
-	// UsesIndex reads the statement of a single account instead of whole blocks. That transfers only
-	// the account's entries and suits a limited token, but a node can then omit a credit, so it
+	// UsesIndex reads the statement of each account instead of whole blocks. That transfers only
+	// the accounts' entries and suits a limited token, but a node can then omit a credit, so it
 	// is off by default. See journal/reconciliation.md.
 	UsesIndex bool
 }
@@ -38,7 +34,7 @@ type CreditBatch struct {
 func (c *Client) StreamCredits(ctx context.Context, query CreditQuery, options ...Option) iter.Seq2[CreditBatch, error] {
 	isSelected := func(contents payment.Payment) bool { return slices.ContainsFunc(contents.Legs, query.isCredit) }
 	return func(yield func(CreditBatch, error) bool) {
-		err := c.followEntries(ctx, query, isSelected, options, func(entries []StatementEntry, next Position) bool {
+		err := c.followEntries(ctx, query, entryFilter{isSelected: isSelected}, options, func(entries []StatementEntry, next Position) bool {
 			for index, entry := range entries {
 				entries[index].MovedLegs = slices.DeleteFunc(slices.Clone(entry.MovedLegs), func(leg payment.Leg) bool { return !query.isCredit(leg) })
 			}
@@ -51,55 +47,3 @@ func (c *Client) StreamCredits(ctx context.Context, query CreditQuery, options .
 }
 
 func (q CreditQuery) isCredit(leg payment.Leg) bool { return leg.To != nil && q.Accounts[*leg.To] }
-
-// visitBatchFunc takes the entries before position next, and reports whether to continue.
-type visitBatchFunc func(entries []StatementEntry, next Position) bool
-
-// followEntries visits the successful transactions of query that are selected, which must involve its accounts.
-func (c *Client) followEntries(ctx context.Context, query CreditQuery, isSelected func(payment.Payment) bool, options []Option, visit visitBatchFunc) error {
-	query.From.Height = max(query.From.Height, 1)
-	if query.UsesIndex {
-		return c.pollEntries(ctx, query, isSelected, options, visit)
-	}
-	for block, err := range c.StreamBlocks(ctx, BlockRange{From: query.From.Height, To: query.ToHeight}, options...) {
-		if err != nil {
-			return err
-		}
-		firstIndex := 0
-		if block.Header.Height == query.From.Height {
-			firstIndex = int(query.From.Index)
-		}
-		entries, err := block.selectEntries(firstIndex, isSelected)
-		if err != nil || !visit(entries, Position{Height: block.Header.Height + 1}) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Client) pollEntries(ctx context.Context, query CreditQuery, isSelected func(payment.Payment) bool, options []Option, visit visitBatchFunc) error {
-	if len(query.Accounts) != 1 {
-		return fmt.Errorf("query has %d accounts, expected 1 with the statement index", len(query.Accounts))
-	}
-	pages := StatementQuery{Address: slices.Collect(maps.Keys(query.Accounts))[0], From: query.From, adaptsPageSize: true}
-	for lastHeight := cmp.Or(query.ToHeight, math.MaxUint64); pages.From.Height <= lastHeight; {
-		// Unlike a statement, a block stream waits for a height even while the network is halted.
-		for _, err := range c.StreamBlocks(ctx, BlockRange{From: pages.From.Height, To: pages.From.Height, HeadersOnly: true}, options...) {
-			if err != nil {
-				return err
-			}
-		}
-		pages.ToHeight = min(lastHeight, c.GetVerifiedHeight())
-		page, err := c.GetStatement(ctx, pages, append(slices.Clip(options), WithHaltTolerance())...)
-		if err != nil {
-			return err
-		}
-		entries := slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool {
-			return entry.Receipt.Result.Code != protocol.ResultSucceeded || !isSelected(entry.Payment)
-		})
-		if pages.From = page.Next; !visit(entries, page.Next) {
-			break
-		}
-	}
-	return nil
-}

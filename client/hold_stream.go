@@ -26,7 +26,7 @@ func (c *Client) StreamHolds(ctx context.Context, query HoldQuery, options ...Op
 		return contents.Hold != nil && slices.ContainsFunc(contents.Hold.ListParties(), func(party protocol.Address) bool { return query.Accounts[party] })
 	}
 	return func(yield func(HoldBatch, error) bool) {
-		err := c.followEntries(ctx, CreditQuery(query), isSelected, options, func(entries []StatementEntry, next Position) bool {
+		err := c.followEntries(ctx, CreditQuery(query), entryFilter{isSelected: isSelected}, options, func(entries []StatementEntry, next Position) bool {
 			return yield(HoldBatch{entries, next}, nil)
 		})
 		if err != nil {

@@ -35,6 +35,9 @@ type ReconciliationQuery struct {
 	// default because it misses movements that sum to zero if all those endpoints omit them. See
 	// journal/reconciliation.md.
 	UsesIndex bool
+	// unprovenFromHeight, unless 0, replaces Opening. Movement.Balance is then relative to the unknown
+	// balance before that height, and the caller checks the sums.
+	unprovenFromHeight uint64
 }
 
 // Reconcile passes to visit every movement between two balances, in order. It returns
@@ -54,7 +57,7 @@ func (c *Client) Reconcile(ctx context.Context, query ReconciliationQuery, visit
 }
 
 func (q ReconciliationQuery) getHeights() BlockRange {
-	heights := BlockRange{From: 1, To: q.Closing.Block.Header.Height}
+	heights := BlockRange{From: max(1, q.unprovenFromHeight), To: q.Closing.Block.Header.Height}
 	if q.Opening.Block != nil {
 		heights.From += q.Opening.Block.Header.Height
 	}
@@ -103,10 +106,13 @@ func (q ReconciliationQuery) checkEntries(visit func(Movement) error, listEntrie
 			return q.visitEntry(entry, sum, visit)
 		})
 	}
-	if err == nil && sum.Cmp(q.Closing.ComputeTotal().BigInt()) != 0 {
+	if err != nil || q.unprovenFromHeight != 0 {
+		return summary, err
+	}
+	if sum.Cmp(q.Closing.ComputeTotal().BigInt()) != 0 {
 		err = fmt.Errorf("%w: the entries of heights %d to %d lead from %s to %s units, but the closing balance is %s",
 			ErrIncompleteStatement, heights.From, heights.To, q.Opening.ComputeTotal(), sum, q.Closing.ComputeTotal())
-	} else if err == nil && held.Cmp(q.Closing.Held.BigInt()) != 0 {
+	} else if held.Cmp(q.Closing.Held.BigInt()) != 0 {
 		err = fmt.Errorf("%w: the holds of heights %d to %d lead from %s to %s held units, but the closing balance has %s",
 			ErrIncompleteStatement, heights.From, heights.To, q.Opening.Held, held, q.Closing.Held)
 	}
@@ -130,7 +136,7 @@ func (c *Client) visitBlockEntries(ctx context.Context, address protocol.Address
 		if err != nil {
 			return err
 		}
-		entries, err := block.selectEntries(0, func(contents payment.Payment) bool { return contents.Involves(address) })
+		entries, err := block.selectEntries(0, entryFilter{isSelected: func(contents payment.Payment) bool { return contents.Involves(address) }})
 		for index := 0; index < len(entries) && err == nil; index++ {
 			err = visit(&entries[index])
 		}
@@ -147,7 +153,7 @@ func (q ReconciliationQuery) visitEntry(entry *StatementEntry, balance *big.Int,
 	for _, movement := range movements {
 		balance.Add(balance, movement.Amount)
 	}
-	if balance.Sign() < 0 {
+	if balance.Sign() < 0 && q.unprovenFromHeight == 0 {
 		return fmt.Errorf("%w: the entries through height %d lead to a balance of %s units", ErrIncompleteStatement, entry.Receipt.Block.Header.Height, balance)
 	}
 	for _, movement := range movements {

@@ -25,9 +25,11 @@ func getPosition(receipt *protocol.Receipt) Position {
 	return Position{Height: receipt.Block.Header.Height, Index: receipt.Index}
 }
 
-func (p Position) isBefore(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index)) < 0
+func (p Position) compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index))
 }
+
+func (p Position) isBefore(other Position) bool { return p.compare(other) < 0 }
 
 // StatementQuery selects a page of an account's transactions.
 type StatementQuery struct {

@@ -97,8 +97,11 @@ func (a Amount) BigInt() *big.Int { return new(big.Int).SetBytes(codec.Encode(a)
 func (a Amount) String() string { return a.BigInt().String() }
 
 // FormatDecimal is the inverse of ParseDecimal.
-func (a Amount) FormatDecimal(scale uint8) string {
-	digits := fmt.Sprintf("%0*d", int(scale)+1, a.BigInt())
+func (a Amount) FormatDecimal(scale uint8) string { return FormatUnits(a.BigInt(), scale) }
+
+// FormatUnits is FormatDecimal for a sum, which may exceed 128 bits and must not be negative.
+func FormatUnits(units *big.Int, scale uint8) string {
+	digits := fmt.Sprintf("%0*d", int(scale)+1, units)
 	if scale == 0 {
 		return digits
 	}

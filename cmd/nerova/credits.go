@@ -46,7 +46,7 @@ func setFollowAction(command *cobra.Command, listName string, follow func(*clien
 	accountsPath := flags.String("accounts-file", "", "`file` with one address on each line")
 	from := flags.String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
 	flags.Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: follow the chain)")
-	flags.BoolVar(&query.UsesIndex, "use-index", false, "read one account's statement instead of whole blocks; a node can then omit an entry")
+	flags.BoolVar(&query.UsesIndex, "use-index", false, "read the accounts' statements instead of whole blocks; a node can then omit an entry")
 	network := setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
 		if query.From, err = parsePosition(*from); err != nil {
 			return err
