@@ -66,7 +66,7 @@ func newRootCommand() *cobra.Command {
 		newBalanceCommand(), newStatementCommand(), newReconcileCommand(), newCreditsCommand(), newReceiptCommand(), newPaymentCommand(), newIdempotencyKeyCommand(),
 		newKeyCommand(), newAccountCommand(), newGovernanceCommand(),
 		newInitCommand(), newDescriptorCommand(), newGenesisCommand(), newPeerCommand(), newTokenCommand(), newCertificateCommand(),
-		newNodeCommand(), newSignerCommand(), newStatusCommand(), newExplainCommand(), newUpgradeCommand(), newEvidenceCommand(), newFenceCommand(),
+		newNodeCommand(), newSignerCommand(), newGatewayCommand(), newStatusCommand(), newExplainCommand(), newUpgradeCommand(), newEvidenceCommand(), newFenceCommand(),
 		newBackupCommand(), newRestoreCommand(), newMoveCommand(), newRepairCommand(), newPromoteCommand(), newVerifyDataCommand(),
 		newDevnetCommand(), newVectorsCommand(), newVersionCommand(),
 	)

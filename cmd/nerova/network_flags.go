@@ -40,18 +40,16 @@ type networkFlags struct {
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
 	// and retries for as long as the SDK allows.
 	isLongRunning bool
+	// adjustConfig is optional, and sees the complete settings.
+	adjustConfig func(*client.Config) error
 }
 
 // setClientAction adds the network flags to command, and makes it call run with
 // a client and with --timeout applied to the command's context.
 func setClientAction(command *cobra.Command, run func(ledger *client.Client, arguments []string) error) *networkFlags {
-	network, flags := &networkFlags{}, command.Flags()
-	flags.StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
-	network.addNodeFlags(command)
-	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --checkpoint, --ca-file and --token-file ($NEROVA_HOME)")
+	network, flags := addNetworkFlags(command), command.Flags()
 	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
 	flags.Uint64Var(&network.minHeight, "min-height", 0, "use no state older than this `height`, such as that of a receipt")
-	flags.BoolVar(&network.trustsNodeState, "trust-node-state", false, "accept balances, signers and key statuses without proofs, which a token limited to accounts never gets")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := network.openClient()
 		if err != nil {
@@ -69,6 +67,15 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 		defer reserveReceiptPath(command)()
 		return run(ledger, arguments)
 	}
+	return network
+}
+
+func addNetworkFlags(command *cobra.Command) *networkFlags {
+	network, flags := &networkFlags{}, command.Flags()
+	flags.StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
+	network.addNodeFlags(command)
+	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --checkpoint, --ca-file and --token-file ($NEROVA_HOME)")
+	flags.BoolVar(&network.trustsNodeState, "trust-node-state", false, "accept balances, signers and key statuses without proofs, which a token limited to accounts never gets")
 	return network
 }
 
@@ -102,7 +109,11 @@ func (f *networkFlags) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings.TrustedBlock = trusted
+	if settings.TrustedBlock = trusted; f.adjustConfig != nil {
+		if err := f.adjustConfig(&settings); err != nil {
+			return nil, err
+		}
+	}
 	ledger, err := client.New(settings)
 	if err != nil {
 		return nil, newUsageError("%w", err)
@@ -157,12 +168,8 @@ func (f *networkFlags) applyHome() error {
 
 func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 	if f.tokenFile != "" {
-		token, err := readTextFile(f.tokenFile)
-		if err != nil {
-			return fmt.Errorf("read --token-file: %w", err)
-		}
-		if settings.Token = strings.TrimSpace(token); settings.Token == "" || strings.ContainsFunc(settings.Token, unicode.IsControl) {
-			return newUsageError("--token-file %s is empty, or has several lines or a control character, expected one token", f.tokenFile)
+		if settings.Token, err = readTokenFile("--token-file", f.tokenFile); err != nil {
+			return err
 		}
 	}
 	if f.caFile != "" {
@@ -171,6 +178,17 @@ func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 		}
 	}
 	return err
+}
+
+func readTokenFile(flag, path string) (string, error) {
+	token, err := readTextFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read %s: %w", flag, err)
+	}
+	if token = strings.TrimSpace(token); token == "" || strings.ContainsFunc(token, unicode.IsControl) {
+		return "", newUsageError("%s %s is empty, or has several lines or a control character, expected one token", flag, path)
+	}
+	return token, nil
 }
 
 func (f *networkFlags) loadGenesis(settings *client.Config) error {

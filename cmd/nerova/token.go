@@ -20,8 +20,31 @@ import (
 const defaultTokenLifetime = 365 * 24 * time.Hour
 
 func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Create, limit, revoke and list the tokens of API clients",
+		Long:  "Create, limit, revoke and list the tokens of API clients. A running node applies a change within a second.",
+	}
+	create := &cobra.Command{
+		Short: "Create a token for a client; the node stores only its hash",
+		Long: "Create a token for a client; the node stores only its hash. Every scope shows the node's status.\n\n" +
+			"  submit   send transactions, and all that read permits\n" +
+			"  read     read balances, receipts, statements and blocks\n" +
+			"  monitor  read the metrics",
+		Example: "  nerova token create --output bank.token bank\n  nerova token create --scope monitor prometheus",
+	}
+	addTokenCommands(command, create, addLimitFlags(create), setTokenAction)
+	command.AddCommand(newTokenLimitCommand())
+	return command
+}
+
+// setTokenActionFunc makes command call run with the path of a tokens file.
+type setTokenActionFunc func(command *cobra.Command, run func(path string, arguments []string) error)
+
+// addTokenCommands completes create, and adds it, 'revoke' and 'list' to parent. limit is nil for a server without rate limits.
+func addTokenCommands(parent, create *cobra.Command, limit *limitFlags, setAction setTokenActionFunc) {
 	revoke := &cobra.Command{Use: "revoke CLIENT|ID", Short: "Revoke every token of a client, or one token", Args: cobra.ExactArgs(1)}
-	setTokenAction(revoke, func(path string, arguments []string) error {
+	setAction(revoke, func(path string, arguments []string) error {
 		count, err := credentials.RevokeTokens(path, arguments[0])
 		if err != nil {
 			return err
@@ -29,16 +52,11 @@ func newTokenCommand() *cobra.Command {
 		return printResult(revoke, map[string]int{"revoked_count": count}, func(w io.Writer) { fmt.Fprintf(w, "Revoked tokens:\t%d\n", count) })
 	})
 
-	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes, expiry, accounts and limits of each token", Args: cobra.NoArgs}
-	setTokenAction(list, func(path string, _ []string) error { return listTokens(list, path) })
+	list := &cobra.Command{Use: "list", Short: "Print each token's client, ID and permissions", Args: cobra.NoArgs}
+	setAction(list, func(path string, _ []string) error { return listTokens(list, path, limit != nil) })
 
-	command := &cobra.Command{
-		Use:   "token",
-		Short: "Create, limit, revoke and list the tokens of API clients",
-		Long:  "Create, limit, revoke and list the tokens of API clients. A running node applies a change within a second.",
-	}
-	command.AddCommand(newTokenCreateCommand(), newTokenLimitCommand(), revoke, list)
-	return command
+	completeTokenCreateCommand(create, limit, setAction)
+	parent.AddCommand(create, revoke, list)
 }
 
 // setTokenAction makes command call run with the path of the home's tokens file.
@@ -56,24 +74,14 @@ func setTokenAction(command *cobra.Command, run func(path string, arguments []st
 	}
 }
 
-func newTokenCreateCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "create CLIENT",
-		Short: "Create a token for a client; the node stores only its hash",
-		Long: "Create a token for a client; the node stores only its hash. Every scope shows the node's status.\n\n" +
-			"  submit   send transactions, and all that read permits\n" +
-			"  read     read balances, receipts, statements and blocks\n" +
-			"  monitor  read the metrics",
-		Example: "  nerova token create --output bank.token bank\n  nerova token create --scope monitor prometheus",
-		Args:    cobra.ExactArgs(1),
-	}
+func completeTokenCreateCommand(command *cobra.Command, limit *limitFlags, setAction setTokenActionFunc) {
+	command.Use, command.Args = "create CLIENT", cobra.ExactArgs(1)
 	flags := command.Flags()
 	outputPath := flags.String("output", "", "write the token to this new `file`, of mode 0600, instead of printing it")
 	scopeNames := flags.StringSlice("scope", []string{"submit"}, "permitted `scopes`: submit, read or monitor")
 	lifetime := flags.Duration("expires-in", defaultTokenLifetime, "lifetime of the token; with 0 it never expires")
 	accounts := flags.StringSlice("account", nil, "limit the token to these `addresses`, and hide every other account from it")
-	limit := addLimitFlags(command)
-	setTokenAction(command, func(path string, arguments []string) error {
+	setAction(command, func(path string, arguments []string) error {
 		scopes, err := credentials.ParseScopes(strings.Join(*scopeNames, ","))
 		grant := credentials.Grant{Client: arguments[0], Scopes: scopes}
 		switch {
@@ -90,14 +98,13 @@ func newTokenCreateCommand() *cobra.Command {
 			}
 		}
 		return createToken(command, grant, *outputPath, func(token string) error {
-			if err := credentials.RegisterGrant(path, token, grant); err != nil || !limit.isChanged() {
+			if err := credentials.RegisterGrant(path, token, grant); err != nil || limit == nil || !limit.isChanged() {
 				return err
 			}
 			_, err := credentials.UpdateClientLimit(path, grant.Client, limit.applyChanges)
 			return err
 		})
 	})
-	return command
 }
 
 func createToken(command *cobra.Command, grant credentials.Grant, outputPath string, register func(token string) error) error {
@@ -136,15 +143,21 @@ func formatTokenExpiry(grant credentials.Grant) string {
 	}
 }
 
-func listTokens(command *cobra.Command, path string) error {
+func listTokens(command *cobra.Command, path string, hasLimits bool) error {
 	entries, err := credentials.ListTokens(path)
 	if entries == nil {
 		return err
 	}
 	return errors.Join(err, printResult(command, entries, func(w io.Writer) {
-		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY\tACCOUNTS\tRATE\tFAILURE RATE")
+		writeRow := func(cells ...string) {
+			if !hasLimits {
+				cells = cells[:len(cells)-2]
+			}
+			fmt.Fprintln(w, strings.Join(cells, "\t"))
+		}
+		writeRow("CLIENT", "ID", "SCOPES", "EXPIRY", "ACCOUNTS", "RATE", "FAILURE RATE")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant),
+			writeRow(entry.Client, entry.ID, entry.Scopes.String(), formatTokenExpiry(entry.Grant),
 				cmp.Or(entry.Accounts.String(), "all"), formatRate(entry.Limit.Rate), formatRate(entry.Limit.FailureRate))
 		}
 	}))
