@@ -45,6 +45,8 @@ type arithmetic struct {
 	// Where more than one in denseInvalidPeriod signatures is invalid, bisection
 	// costs more than individual verification.
 	denseInvalidPeriod int
+	// keyHints holds only results of recoverXs, so a comparison of two arithmetics uses the roots of both.
+	keyHints *keyHintCache
 }
 
 var portableArithmetic = &arithmetic{
@@ -61,7 +63,7 @@ var portableArithmetic = &arithmetic{
 	},
 	// A bucket costs two additions of 9 multiplications, and saves 6 on its first point.
 	sumWindows: sumWindow, windowsPerPass: 1, maxWindowWidth: maxWindowWidth, termCost: 7, bucketCost: 12,
-	minBatchSize: 16, denseInvalidPeriod: 32,
+	minBatchSize: 16, denseInvalidPeriod: 32, keyHints: &keyHintCache{},
 }
 
 // getSelection returns the arithmetic in use, which is nil for Library, and the error of its self-test.

@@ -12,7 +12,7 @@ var avx2Arithmetic = &arithmetic{
 		laneField{avx2LaneCount: len(ys)}.recoverXs(xs, ys)
 	},
 	sumWindows: sumWindowsInQuads, windowsPerPass: quadLaneCount, maxWindowWidth: maxVectorWindowWidth, termCost: 12, bucketCost: 32,
-	minBatchSize: 8, denseInvalidPeriod: 16,
+	minBatchSize: 8, denseInvalidPeriod: 16, keyHints: &keyHintCache{},
 }
 
 // bucketQuad has one bucket for each lane.

@@ -2,9 +2,6 @@ package zip215
 
 import (
 	"bytes"
-	"encoding/binary"
-	"slices"
-	"sync/atomic"
 
 	field "github.com/cloudflare/circl/math/fp25519"
 )
@@ -12,6 +9,22 @@ import (
 // Hint holds the x coordinates of R and of the key, each with either sign. It is
 // untrusted: it affects the cost of a verification and never its result.
 type Hint [2 * coordinateSize]byte
+
+// getCommitmentX returns nil if h is nil.
+func (h *Hint) getCommitmentX() []byte {
+	if h == nil {
+		return nil
+	}
+	return h[:coordinateSize]
+}
+
+// getKeyX returns nil if h is nil.
+func (h *Hint) getKeyX() []byte {
+	if h == nil {
+		return nil
+	}
+	return h[coordinateSize:]
+}
 
 // negatedBasePoint has y = 4/5 and an odd x.
 var negatedBasePoint = func() (point affinePoint) {
@@ -23,24 +36,35 @@ var negatedBasePoint = func() (point affinePoint) {
 // pointDecoder decodes points under the ZIP-215 rules, and computes their square roots in groups.
 // The arithmetic only proposes an x, like a hint. So the same code accepts and rejects a point on every processor.
 type pointDecoder struct {
-	arithmetic   *arithmetic
-	xs, ys       [rootLaneCount]field.Elt
-	signs        [rootLaneCount]byte
-	targets      [rootLaneCount]*term
+	arithmetic *arithmetic
+	xs, ys     [rootLaneCount]field.Elt
+	signs      [rootLaneCount]byte
+	targets    [rootLaneCount]*term
+	// keys is nil for a pending point that is not a key.
+	keys         [rootLaneCount][]byte
 	pendingCount int
 }
 
 var zeroCoordinate [coordinateSize]byte
 
+// isPresent is false for nil and for zeros, which stand for a missing hint.
+func isPresent(hint []byte) bool { return hint != nil && !bytes.Equal(hint, zeroCoordinate[:]) }
+
 // addPoint sets the point of target and isDecoded, at the latest in decodePending. If hint is
 // the point's x or -x, no square root is computed.
 func (d *pointDecoder) addPoint(target *term, encoded, hint []byte) {
+	d.addEncoding(target, encoded, hint, nil)
+}
+
+// addKey is addPoint that caches the square root if it computes one.
+func (d *pointDecoder) addKey(target *term, key, hint []byte) { d.addEncoding(target, key, hint, key) }
+
+func (d *pointDecoder) addEncoding(target *term, encoded, hint, key []byte) {
 	y, sign := splitEncoding(encoded)
-	// Zeros stand for a missing hint.
-	if target.isDecoded = hint != nil && !bytes.Equal(hint, zeroCoordinate[:]) && target.point.setCoordinates(field.Elt(hint), &y, sign); target.isDecoded {
+	if target.isDecoded = isPresent(hint) && target.point.setCoordinates(field.Elt(hint), &y, sign); target.isDecoded {
 		return
 	}
-	d.targets[d.pendingCount], d.ys[d.pendingCount], d.signs[d.pendingCount] = target, y, sign
+	d.targets[d.pendingCount], d.keys[d.pendingCount], d.ys[d.pendingCount], d.signs[d.pendingCount] = target, key, y, sign
 	if d.pendingCount++; d.pendingCount == rootLaneCount {
 		d.decodePending()
 	}
@@ -56,63 +80,6 @@ func (d *pointDecoder) decodePending() {
 		target.isDecoded = target.point.setCoordinates(d.xs[lane], y, sign) ||
 			(d.arithmetic.usesVectors() && target.point.setCoordinates(recoverX(y), y, sign))
 	}
+	d.arithmetic.keyHints.storeRoots(d.keys[:d.pendingCount], d.xs[:])
 	d.pendingCount = 0
-}
-
-// ComputeHints overwrites the Hint of each check, which must not be nil. It verifies nothing.
-func ComputeHints(checks []Check) {
-	a := getArithmetic()
-	if a == nil {
-		a = portableArithmetic
-	}
-	a.computeHints(checks, &recentKeyHints)
-}
-
-// keyHint is the x coordinate of a recently seen key. Few accounts send most payments.
-type keyHint struct{ key, x [coordinateSize]byte }
-
-// keyHintCache is direct-mapped: a miss replaces the slot's entry.
-type keyHintCache [1 << 14]atomic.Pointer[keyHint]
-
-var recentKeyHints keyHintCache
-
-func (c *keyHintCache) findSlot(key []byte) *atomic.Pointer[keyHint] {
-	return &c[int(binary.LittleEndian.Uint16(key))%len(c)]
-}
-
-// rootRequest asks for the x coordinate of an encoded point.
-type rootRequest struct {
-	encoded, x []byte
-	isKey      bool
-}
-
-func (a *arithmetic) computeHints(checks []Check, cache *keyHintCache) {
-	requests := make([]rootRequest, 0, 2*len(checks))
-	for index := range checks {
-		check := &checks[index]
-		requests = append(requests, rootRequest{encoded: check.getCommitment(), x: check.Hint[:coordinateSize]})
-		if cached := cache.findSlot(check.getKey()).Load(); cached != nil && cached.key == [coordinateSize]byte(check.getKey()) {
-			copy(check.Hint[coordinateSize:], cached.x[:])
-		} else {
-			requests = append(requests, rootRequest{encoded: check.getKey(), x: check.Hint[coordinateSize:], isKey: true})
-		}
-	}
-	var xs, ys [rootLaneCount]field.Elt
-	for group := range slices.Chunk(requests, rootLaneCount) {
-		for lane, request := range group {
-			ys[lane], _ = splitEncoding(request.encoded)
-		}
-		a.recoverXs(&xs, ys[:len(group)])
-		for lane, request := range group {
-			// The even root is the same on every processor, which keeps simulations reproducible.
-			x := &xs[lane]
-			if field.Modp(x); x[0]&1 == 1 {
-				field.Neg(x, x)
-				field.Modp(x)
-			}
-			if copy(request.x, x[:]); request.isKey {
-				cache.findSlot(request.encoded).Store(&keyHint{key: [coordinateSize]byte(request.encoded), x: *x})
-			}
-		}
-	}
 }

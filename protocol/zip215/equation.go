@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	field "github.com/cloudflare/circl/math/fp25519"
 )
 
 const (
@@ -100,19 +102,36 @@ func (s *equationSystem) decodeRange(checks []Check, start, end int) {
 	weights, decoder := rand.NewChaCha8(seed), pointDecoder{arithmetic: s.arithmetic}
 	for index := start; index < end; index++ {
 		check, equation := &checks[index], &s.equations[index]
-		var commitmentHint, keyHint []byte
-		if check.Hint != nil {
-			commitmentHint, keyHint = check.Hint[:coordinateSize], check.Hint[coordinateSize:]
-		}
 		equation.response = loadScalar(&check.response)
 		equation.weight = [2]uint64{weights.Uint64(), weights.Uint64() >> (128 - weightBitCount)}
 		s.commitments[index].setScalar(scalar{equation.weight[0], equation.weight[1]})
-		decoder.addPoint(&s.commitments[index], check.getCommitment(), commitmentHint)
-		if s.links[index].previous < 0 {
-			decoder.addPoint(&s.keys[index], check.getKey(), keyHint)
-		}
+		decoder.addPoint(&s.commitments[index], check.getCommitment(), check.Hint.getCommitmentX())
+	}
+	for ; start < end; start += lookupGroupSize {
+		s.decodeKeys(&decoder, checks[start:min(start+lookupGroupSize, end)], start)
 	}
 	decoder.decodePending()
+}
+
+// decodeKeys adds to decoder each key whose first equation is among checks, which start at firstIndex.
+func (s *equationSystem) decodeKeys(decoder *pointDecoder, checks []Check, firstIndex int) {
+	var unhintedKeys [lookupGroupSize][]byte
+	var cachedXs [lookupGroupSize]field.Elt
+	for index := range checks {
+		if s.links[firstIndex+index].previous < 0 && !isPresent(checks[index].Hint.getKeyX()) {
+			unhintedKeys[index] = checks[index].getKey()
+		}
+	}
+	s.arithmetic.keyHints.findRoots(unhintedKeys[:len(checks)], cachedXs[:])
+	for index := range checks {
+		hint := checks[index].Hint.getKeyX()
+		if unhintedKeys[index] != nil {
+			hint = cachedXs[index][:]
+		}
+		if s.links[firstIndex+index].previous < 0 {
+			decoder.addKey(&s.keys[firstIndex+index], checks[index].getKey(), hint)
+		}
+	}
 }
 
 // hashChallenges covers the received encodings of R and A, not the canonical ones.

@@ -63,13 +63,51 @@ func attachHints(a *arithmetic, checks []Check) []Check {
 }
 
 func TestCachedKeyHintsEqualComputedOnes(t *testing.T) {
-	// Some of 500 keys share a slot.
-	expected, cache := attachHints(portableArithmetic, signChecks(1000, 500)), new(keyHintCache)
+	expected, cache := attachHints(portableArithmetic, signChecks(2000, 1000)), new(keyHintCache)
+	slots := map[*keyHint]bool{}
+	for index := range expected {
+		slots[cache.findSlot(expected[index].getKey())] = true
+	}
+	require.Less(t, len(slots), 1000, "no two keys share a slot")
 	for _, check := range expected {
 		actual := []Check{check}
 		actual[0].Hint = new(Hint)
 		portableArithmetic.computeHints(actual, cache)
 		require.Equal(t, check.Hint, actual[0].Hint)
+	}
+}
+
+// An empty cache, one that a verification has filled and one with wrong roots give the library's results.
+func TestCachedKeyRootsDoNotChangeResults(t *testing.T) {
+	checks := signChecks(300, 200)
+	for _, key := range listSmallOrderEncodings() {
+		checks = append(checks, newCheck(key[:], [digestSize]byte{}, key[:], zeroCoordinate[:]))
+	}
+	checks[7].getDigest()[0]++
+	checks[8].getKey()[coordinateSize-1] ^= 0x80
+	copy(checks[9].getKey(), []byte{2, coordinateSize - 1: 0}) // No point has y = 2.
+	for _, shared := range listArithmetics() {
+		a, rootCount := *shared, 0
+		a.keyHints, a.recoverXs = new(keyHintCache), func(xs *[rootLaneCount]field.Elt, ys []field.Elt) {
+			rootCount += len(ys)
+			shared.recoverXs(xs, ys)
+		}
+		countRoots := func() int {
+			rootCount = 0
+			verifyEach(&a, checks, Workers{})
+			count := rootCount
+			for index := range checks {
+				require.Equal(t, checks[index].Verify(), checks[index].IsValid, "%s, check %d", a.implementation, index)
+			}
+			require.True(t, a.acceptsAll(checks[10:]), a.implementation)
+			return count
+		}
+		require.Greater(t, countRoots(), len(checks)+200)
+		require.Less(t, countRoots(), len(checks)+20)
+		for index := range a.keyHints.slots {
+			a.keyHints.slots[index].x[1]++
+		}
+		require.Greater(t, countRoots(), len(checks)+200)
 	}
 }
 
@@ -278,6 +316,9 @@ func BenchmarkVerifyEach(b *testing.B) {
 	measureChecks := func(name string, a *arithmetic, checks []Check) {
 		b.Run(fmt.Sprintf("count=%d/%s", len(checks), name), func(b *testing.B) {
 			for b.Loop() {
+				for index := 0; a != nil && index < len(checks); index++ {
+					*a.keyHints.findSlot(checks[index].getKey()) = keyHint{}
+				}
 				verifyEach(a, checks, Workers{})
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(checks)), "ns/signature")

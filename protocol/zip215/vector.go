@@ -30,7 +30,7 @@ var (
 var vectorArithmetic = &arithmetic{
 	implementation: Vector, hashChallenges: hashChallengesInLanes, recoverXs: laneField{}.recoverXs,
 	sumWindows: sumWindowsInLanes, windowsPerPass: laneCount, maxWindowWidth: maxVectorWindowWidth, termCost: 10, bucketCost: 25,
-	minBatchSize: 3, denseInvalidPeriod: 8,
+	minBatchSize: 3, denseInvalidPeriod: 8, keyHints: &keyHintCache{},
 }
 
 func hashChallengesInLanes(digests *[laneCount][sha512.Size]byte, inputs []*[challengeInputSize]byte) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/sha256batch"
 )
@@ -19,6 +20,8 @@ const (
 	cacheSetSize = 4
 	// Hashing minFingerprintRangeSize transactions outweighs starting a goroutine.
 	minFingerprintRangeSize = 2048
+	// prefetchDistance is the number of lookups by which a prefetch precedes the use.
+	prefetchDistance = 16
 )
 
 // fingerprint identifies the full bytes of a transaction, signatures included.
@@ -74,8 +77,7 @@ func (c *successCache) getSet(entry fingerprint) []fingerprint {
 	return c.sets[entry.low&uint64(len(c.sets)-1)][:]
 }
 
-// findMisses returns the transactions that the cache does not hold. The lookups
-// have their own loop so that their memory accesses overlap.
+// findMisses returns the transactions that the cache does not hold.
 func (c *successCache) findMisses(transactions protocol.Transactions) []cacheMiss {
 	candidates := make([]cacheMiss, len(transactions))
 	_ = parallel.ForEachRange(len(transactions), minFingerprintRangeSize, func(start, end int) error {
@@ -84,16 +86,28 @@ func (c *successCache) findMisses(transactions protocol.Transactions) []cacheMis
 	})
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return slices.DeleteFunc(candidates, func(candidate cacheMiss) bool {
-		return slices.Contains(c.getSet(candidate.fingerprint), candidate.fingerprint)
-	})
+	misses := candidates[:0]
+	for index, candidate := range candidates {
+		c.prefetchSet(candidates, index+prefetchDistance)
+		if !slices.Contains(c.getSet(candidate.fingerprint), candidate.fingerprint) {
+			misses = append(misses, candidate)
+		}
+	}
+	return misses
+}
+
+func (c *successCache) prefetchSet(misses []cacheMiss, index int) {
+	if index < len(misses) {
+		prefetch.Value(&c.getSet(misses[index].fingerprint)[0])
+	}
 }
 
 // add records misses whose signatures are all valid.
 func (c *successCache) add(verified []cacheMiss) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, miss := range verified {
+	for position, miss := range verified {
+		c.prefetchSet(verified, position+prefetchDistance)
 		entry, set := miss.fingerprint, c.getSet(miss.fingerprint)
 		for index := range set {
 			entry, set[index] = set[index], entry

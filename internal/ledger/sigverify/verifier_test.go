@@ -177,6 +177,7 @@ func measureFindInvalid(b *testing.B, name string, transactions protocol.Transac
 	})
 }
 
+// After the first iteration, the square roots of all keys are cached.
 func BenchmarkFindInvalid(b *testing.B) {
 	valid := signSkewedTransactions(b, 16_000)
 	hints := ComputeAllHints(valid)
