@@ -81,6 +81,16 @@ func TestViolationNamesTheTransactionThatCreatesMoney(t *testing.T) {
 	require.Equal(t, []int{1, 3}, violation.TransactionIndexes)
 }
 
+// Consecutive transfers share an account, also where the auditor divides the block among goroutines.
+func TestViolationIsFoundInALargeBlock(t *testing.T) {
+	registry := rules.NewRegistry(rulestest.AddInflation(release.ListDefinitions()[0], triggerAmount))
+	amounts := slices.Repeat([]uint64{1}, 5000)
+
+	require.Nil(t, executeTransfers(t, registry, amounts...).checkConservation())
+	amounts[4500] = triggerAmount
+	require.Equal(t, []int{4500}, executeTransfers(t, registry, amounts...).checkConservation().TransactionIndexes)
+}
+
 // These defects are in the final writes, so the transactions' state changes do not show them.
 func TestDefectiveWritesAreDetected(t *testing.T) {
 	const senderIndex, recipientIndex = 0, 1

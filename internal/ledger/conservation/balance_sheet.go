@@ -1,12 +1,14 @@
 package conservation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"nerova.example/ledger/internal/platform/hashset"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
@@ -41,36 +43,68 @@ type balanceSheet struct {
 	err             error
 }
 
+// namedEntries lists, with repetitions, the entries that consecutive transactions name.
+type namedEntries struct {
+	// entries parallels keys.
+	keys    []protocol.Hash
+	entries []entry
+	err     error
+}
+
+// partSize transactions outweigh starting a goroutine.
+const partSize = 2048
+
 func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
-	const typicalKeyCount = 2
-	sheet := &balanceSheet{entries: make([]entry, 0, typicalKeyCount*len(transactions)), surpluses: map[protocol.AssetID]*total{}}
-	var decoder payment.Decoder
-	var keyList protocol.KeyList
-	keyList.Grow(cap(sheet.entries))
-	for index, signer := range transactions.SignerAddresses() {
-		decoded, err := decoder.DecodePayload(transactions[index].Format(), transactions[index].Payload(), signer)
-		if err != nil {
-			sheet.err = err
+	groups := slices.Collect(slices.Chunk(transactions, partSize))
+	parts := make([]namedEntries, len(groups))
+	_ = parallel.ForEachRange(len(parts), 1, func(start, end int) error {
+		for index := start; index < end; index++ {
+			parts[index].nameTransactions(groups[index])
 		}
-		sheet.nameEntries(&keyList, &decoded)
-		if transactions[index].Format().Version >= record.Version && err == nil {
-			sheet.nameRecordEntries(&keyList, transactions[index], &decoded)
-		}
+		return nil
+	})
+	keyCount := 0
+	for _, part := range parts {
+		keyCount += len(part.keys)
 	}
-	keys, named := keyList.ComputeKeys(), sheet.entries
-	sheet.keys, sheet.entries = hashset.NewIn(keys), named[:0]
-	for position, index := range sheet.keys.InsertAll(keys) {
-		if int(index) == len(sheet.entries) {
-			sheet.entries = append(sheet.entries, named[position])
-			sheet.hasSignersPrefix = sheet.hasSignersPrefix || protocol.HasSignersPrefix(&keys[index])
+	sheet := &balanceSheet{keys: hashset.New(keyCount), entries: make([]entry, 0, keyCount), surpluses: map[protocol.AssetID]*total{}}
+	for _, part := range parts {
+		sheet.err = cmp.Or(part.err, sheet.err)
+		for position, index := range sheet.keys.InsertAll(part.keys) {
+			if int(index) == len(sheet.entries) {
+				sheet.entries = append(sheet.entries, part.entries[position])
+				sheet.hasSignersPrefix = sheet.hasSignersPrefix || protocol.HasSignersPrefix(&part.keys[position])
+			}
 		}
 	}
 	sheet.readAmounts = make([]protocol.Amount, 0, len(sheet.entries))
 	return sheet
 }
 
+func (s *namedEntries) nameTransactions(transactions protocol.Transactions) {
+	keyCount := 2 * len(transactions)
+	if transactions[0].Format().Version >= record.Version {
+		keyCount += len(transactions)
+	}
+	var decoder payment.Decoder
+	var keyList protocol.KeyList
+	keyList.Grow(keyCount)
+	s.entries = make([]entry, 0, keyCount)
+	for index, signer := range transactions.SignerAddresses() {
+		decoded, err := decoder.DecodePayload(transactions[index].Format(), transactions[index].Payload(), signer)
+		if err != nil {
+			s.err = err
+		}
+		s.nameEntries(&keyList, &decoded)
+		if transactions[index].Format().Version >= record.Version && err == nil {
+			s.nameRecordEntries(&keyList, transactions[index], &decoded)
+		}
+	}
+	s.keys = keyList.ComputeKeys()
+}
+
 // nameEntries appends an entry, and adds its key, for everything that decoded may write.
-func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Payment) {
+func (s *namedEntries) nameEntries(keys *protocol.KeyList, decoded *payment.Payment) {
 	if decoded.Hold != nil {
 		s.nameHoldEntries(keys, decoded)
 		return
@@ -93,7 +127,7 @@ func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Paym
 }
 
 // nameHoldEntries counts the held amount as a balance. It follows the order of the writes, which findIndex prefers.
-func (s *balanceSheet) nameHoldEntries(keys *protocol.KeyList, decoded *payment.Payment) {
+func (s *namedEntries) nameHoldEntries(keys *protocol.KeyList, decoded *payment.Payment) {
 	held := decoded.Hold
 	s.nameAmount(keys, &held.Payer, held.Asset)
 	keys.AddHeldKey(&held.Payer, held.Asset)
@@ -106,7 +140,7 @@ func (s *balanceSheet) nameHoldEntries(keys *protocol.KeyList, decoded *payment.
 }
 
 // nameRecordEntries names what only a format of version 6 may write. None of it holds money.
-func (s *balanceSheet) nameRecordEntries(keys *protocol.KeyList, transaction *protocol.Transaction, decoded *payment.Payment) {
+func (s *namedEntries) nameRecordEntries(keys *protocol.KeyList, transaction *protocol.Transaction, decoded *payment.Payment) {
 	switch {
 	case decoded.Hold != nil: // nameHoldEntries has named its record.
 	case decoded.Original != nil:
@@ -139,7 +173,7 @@ func (s *balanceSheet) nameRecordEntries(keys *protocol.KeyList, transaction *pr
 }
 
 // nameAmount names one side of a leg: a balance, or the supply if address is nil.
-func (s *balanceSheet) nameAmount(keys *protocol.KeyList, address *protocol.Address, asset protocol.AssetID) {
+func (s *namedEntries) nameAmount(keys *protocol.KeyList, address *protocol.Address, asset protocol.AssetID) {
 	if address == nil {
 		keys.AddSupplyKey(asset)
 		s.entries = append(s.entries, entry{kind: protocol.KeySupply, asset: asset})
