@@ -1,12 +1,12 @@
 package record
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/sha256batch"
 )
 
 // MaxIDLength is the greatest number of characters of a payment ID.
@@ -79,7 +79,7 @@ func DeriveRelease4Key(id string, kind protocol.Kind, payload []byte, reference 
 const typicalHashInputSize = 448
 
 func hashToKey(input []byte) (key protocol.IdempotencyKey) {
-	digest := sha256.Sum256(input)
+	digest := sha256batch.HashMessage(input[0], input[1:])
 	copy(key.Series[:], digest[:])
 	return key
 }

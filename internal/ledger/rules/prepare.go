@@ -7,6 +7,9 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
+// The first sampleSize transactions estimate the keys of the others, up to maxEstimatedKeyCount for each.
+const sampleSize, maxEstimatedKeyCount = 8, 8
+
 // step is an instruction with its keys.
 type step struct {
 	instruction Instruction
@@ -56,7 +59,7 @@ func (d *Definition) decodeSteps(
 ) []protocol.Hash {
 	var reader codec.Reader
 	var keyList protocol.KeyList
-	keyList.Grow(typicalKeyCount * len(transactions))
+	keyList.Grow(typicalKeyCount * min(sampleSize, len(transactions)))
 	instructions, keyOffsets := make([]Instruction, len(transactions)), make([]int32, len(transactions)+1)
 	for index, signer := range transactions.SignerAddresses() {
 		if instruction, refusal := d.decodeInstruction(&reader, system, transactions[index], signer); refusal != nil {
@@ -68,7 +71,9 @@ func (d *Definition) decodeSteps(
 			instruction.AddKeys(&keyList)
 			instructions[index] = instruction
 		}
-		keyOffsets[index+1] = int32(keyList.Len())
+		if keyOffsets[index+1] = int32(keyList.Len()); index == min(sampleSize, len(transactions))-1 {
+			keyList.Grow(min((keyList.Len()+index)/(index+1), maxEstimatedKeyCount) * (len(transactions) - index))
+		}
 	}
 	keys := keyList.ComputeKeys()
 	for index, instruction := range instructions {

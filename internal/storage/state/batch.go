@@ -7,12 +7,18 @@ import (
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// maxPinnedShare is the inverse of the share of the leaf cache that one Batch may pin.
-const maxPinnedShare = 2
+const (
+	// maxPinnedShare is the inverse of the share of the leaf cache that one Batch may pin.
+	maxPinnedShare = 2
+	// Copying minGatheredCount keys outweighs starting a goroutine. A prefetch precedes the copy by gatherDistance keys.
+	minGatheredCount = 8192
+	gatherDistance   = 16
+)
 
 // Batch reads keys and then stages writes to them, and locates each key only once.
 // It is not safe for concurrent use, and must be released before its view.
@@ -48,10 +54,19 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	defer v.store.pacer.endBatch()
 	sorted := v.sortPresentKeys(keys)
 	ranks, entries := slices.Repeat([]int32{-1}, len(keys)), make([]trie.Entry, len(sorted))
-	for rank, index := range sorted {
-		if ranks[index], entries[rank].Key = int32(rank), keys[index]; rank > 0 && entries[rank].Key == entries[rank-1].Key {
-			return v.GetMany(keys)
+	var hasDuplicate atomic.Bool
+	_ = parallel.ForEachRange(len(sorted), minGatheredCount, func(start, end int) error {
+		for rank := start; rank < end; rank++ {
+			prefetch.Value(&keys[sorted[min(rank+gatherDistance, end-1)]])
+			index := sorted[rank]
+			if ranks[index], entries[rank].Key = int32(rank), keys[index]; rank > 0 && keys[index] == keys[sorted[rank-1]] {
+				hasDuplicate.Store(true)
+			}
 		}
+		return nil
+	})
+	if hasDuplicate.Load() {
+		return v.GetMany(keys)
 	}
 	b.keys, b.ranks, b.entries, b.groups = keys, ranks, entries, (&edit{writes: entries}).listGroups()
 	values, maxPinnedCount := make([][]byte, len(keys)), int(v.store.pages.leaves.getMaxCount()/maxPinnedShare)
@@ -128,6 +143,9 @@ func (b *Batch) mergeWrites(writes []trie.Entry) ([]trie.Entry, error) {
 	var unlocated []trie.Entry
 	isWritten := make([]bool, len(b.entries))
 	for index := 0; index < len(b.keys) && len(writes) > 0; index++ {
+		if ahead := b.ranks[min(index+gatherDistance, len(b.ranks)-1)]; ahead >= 0 {
+			prefetch.Value(&b.entries[ahead].Value)
+		}
 		if b.keys[index] != writes[0].Key {
 			continue
 		}

@@ -14,6 +14,8 @@ const (
 	minKeysPerWorker = 64
 	// cachedPercent is the share of cached pages from which a prefetch costs more than it saves.
 	cachedPercent = 95
+	// If a tenth of the keys need a read, so does one of sampleKeyCount with a probability of 99.9%.
+	sampleKeyCount = 64
 	// typicalValueSize is the size of a balance.
 	typicalValueSize = 32
 	// searchMargin is about the standard deviation of a key's offset from its estimate.
@@ -41,9 +43,25 @@ func (v *View) GetMany(keys []protocol.Hash) ([][]byte, error) {
 // Prefetch caches the leaves of keys, so that GetMany and Stage find them in
 // memory. It ignores errors, which those calls report.
 func (v *View) Prefetch(keys []protocol.Hash) {
-	if !v.store.pages.leaves.hasFilledFrames(v.store.liveSize.Load() / pageSize * cachedPercent / 100) {
+	if !v.store.pages.leaves.hasFilledFrames(v.store.liveSize.Load()/pageSize*cachedPercent/100) && !v.isSampleCached(keys) {
 		_ = v.lookUpKeys(keys, func(*walker, []int32) {})
 	}
+}
+
+// isSampleCached reports whether a few of many keys need no read. Changed leaves are on the heap until
+// a savepoint, so a growing state can be in memory although it has more pages than the cache has frames.
+func (v *View) isSampleCached(keys []protocol.Hash) bool {
+	if len(keys) < 4*sampleKeyCount || v.store.UsesDirectIO() {
+		return false
+	}
+	// The offset within each stride varies, because the kinds of keys repeat with each payment.
+	sample, stride := make([]protocol.Hash, sampleKeyCount), len(keys)/sampleKeyCount
+	for index := range sample {
+		sample[index] = keys[index*stride+index%stride]
+	}
+	readPageCount := v.store.pages.readPageCount.Load()
+	_ = v.lookUpKeys(sample, func(*walker, []int32) {})
+	return v.store.pages.readPageCount.Load() == readPageCount
 }
 
 // sortPresentKeys returns, in key order, the indexes of the keys that may be present.

@@ -146,6 +146,26 @@ func TestColdBalanceCostsOneReadAndNoneAfterPrefetch(t *testing.T) {
 	require.Equal(t, before, store.GetStatistics())
 }
 
+func TestPrefetchWalksOnlyASampleOfCachedKeys(t *testing.T) {
+	t.Parallel()
+	contents, keys := newBalances(150_000, 1)
+	store := openTestStore(t, importModel(t, contents), Options{})
+	require.False(t, store.latest.isSampleCached(keys[:1024]))
+	store.latest.Prefetch(keys[:1024])
+	require.True(t, store.latest.isSampleCached(keys[:1024]))
+
+	// Every fourth key is new, as the record of each payment is.
+	mixed := slices.Clone(keys[:1024])
+	for index := 3; index < len(mixed); index += 4 {
+		mixed[index] = keys[2000+index]
+	}
+	store.latest.Prefetch(mixed)
+	readPageCount := store.GetStatistics().ReadPageCount
+	_, err := store.latest.GetMany(mixed)
+	require.NoError(t, err)
+	require.Equal(t, readPageCount, store.GetStatistics().ReadPageCount)
+}
+
 func TestLongLivedViewBoundsFileGrowth(t *testing.T) {
 	const entryCount = 2000
 	original, _ := newBalances(entryCount, 0)
