@@ -101,7 +101,7 @@ func (n *Node) receiveStatuses(a Arguments) {
 
 // defineBlock takes name and the amounts of the transfers of a child of the head that v1
 // proposes. With the flag defective, a release with a defect at defectAmount executes it on the genesis.
-// With parent, it follows that child of the genesis instead.
+// With parent, it follows the listed descendants of the genesis instead.
 func (n *Node) defineBlock(a Arguments) {
 	executor := n.Chain
 	if a.HasKey("defective") {
@@ -109,8 +109,8 @@ func (n *Node) defineBlock(a Arguments) {
 	} else if a.HasKey("parent") {
 		executor = n.openChain(n.Chain.Registry())
 	}
-	if a.HasKey("parent") {
-		parent, err := executor.Validate(executor.Head(), n.GetBlock(a.GetString("parent")).Block())
+	for _, name := range a.GetStrings("parent") {
+		parent, err := executor.Validate(executor.Head(), n.GetBlock(name).Block())
 		require.NoError(n.T, err)
 		_, err = executor.Commit(parent, n.BuildCertificate(protocol.VotePrecommit, parent.Header.Height, parent.Hash))
 		require.NoError(n.T, err)

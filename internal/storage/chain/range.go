@@ -17,9 +17,10 @@ import (
 const (
 	maxRangeTransactionCount = 30_000
 	maxRangeBlockCount       = 320
-	// With direct I/O the leaf cache fills anyway, so a longer range touches no more memory.
-	maxDirectRangeTransactionCount = 60_000
 )
+
+// rangeCachePercent of the leaf cache holds the leaves of a range, and leaves as much for those that are read ahead.
+const rangeCachePercent = 42
 
 // Range is consecutive committed blocks, executed with one update of the state. That reads all
 // their keys in one pass and copies each branch once, but checks only the last state root.
@@ -36,16 +37,28 @@ type CertifiedBlock struct {
 
 // CanExtendRange reports whether a range may hold another block after blocks.
 func (c *Chain) CanExtendRange(blocks []*protocol.Block) bool {
-	transactionCount, maxCount := 0, maxRangeTransactionCount
-	if c.store.UsesDirectIO() {
-		maxCount = maxDirectRangeTransactionCount
-	}
+	transactionCount := 0
 	for _, block := range blocks {
 		if transactionCount += len(block.Transactions); block.Header.IsTransition() {
 			return false
 		}
 	}
-	return transactionCount < maxCount && len(blocks) < maxRangeBlockCount
+	return transactionCount < maxRangeTransactionCount && len(blocks) < maxRangeBlockCount
+}
+
+// GetReadAheadCapacity returns how many leaves the uncommitted blocks may read ahead in total, or zero if ReadAhead gains nothing.
+func (c *Chain) GetReadAheadCapacity() int {
+	return c.store.GetReadAheadCapacity() * 2 * rangeCachePercent / 100
+}
+
+// ReadAhead caches the state that committed blocks under system read, and returns the most leaves that this takes.
+func (c *Chain) ReadAhead(system *rules.System, blocks []*protocol.Block) (leafCount int) {
+	var keys []protocol.Hash
+	for _, block := range blocks {
+		keys = append(keys, c.registry.Prepare(system, block.Transactions)...)
+	}
+	c.store.ReadAhead(keys)
+	return c.store.CountLeafReads(keys)
 }
 
 // ValidateRange is Validate for consecutive blocks with commit certificates.
@@ -89,6 +102,7 @@ func (c *Chain) executeRange(parent *Head, blocks []*protocol.Block) (*Range, er
 		return nil, err
 	}
 	batch := view.NewBatch()
+	batch.IsCatchingUp = true
 	defer batch.Release()
 	pending, err := loadPendingState(batch, keys)
 	if err != nil {
@@ -111,7 +125,7 @@ func (c *Chain) executeRange(parent *Head, blocks []*protocol.Block) (*Range, er
 	return executed, nil
 }
 
-// selectWithinBudget returns the prefix of blocks that fits the execution budget, or the first block, with its keys.
+// selectWithinBudget returns the prefix of blocks that fits the execution budget and the leaf cache, or the first block, with its keys.
 func (c *Chain) selectWithinBudget(system *rules.System, blocks []*protocol.Block) ([]*protocol.Block, *hashset.Set) {
 	keys := make([][]protocol.Hash, len(blocks))
 	_ = parallel.ForEachRange(len(blocks), 1, func(start, end int) error {
@@ -121,10 +135,13 @@ func (c *Chain) selectWithinBudget(system *rules.System, blocks []*protocol.Bloc
 		return nil
 	})
 	allKeys, budget := slices.Concat(keys...), c.computeBudget()
-	distinctKeys := hashset.NewIn(allKeys)
+	distinctKeys, leafCount, capacity := hashset.NewIn(allKeys), 0, c.store.GetReadAheadCapacity()
 	for index, blockKeys := range keys {
 		maxKeyCount := len(distinctKeys.Hashes()) + len(blockKeys)
-		if index > 0 && estimateExecutionSize(c.store.EstimateUpdateSize(maxKeyCount), maxKeyCount) > budget {
+		leafCount += c.store.CountLeafReads(blockKeys)
+		exceedsBudget := estimateExecutionSize(c.store.EstimateUpdateSize(maxKeyCount), maxKeyCount) > budget
+		exceedsCache := capacity > 0 && leafCount > capacity*rangeCachePercent/100
+		if index > 0 && (exceedsBudget || exceedsCache) {
 			return blocks[:index], distinctKeys
 		}
 		distinctKeys.InsertAll(blockKeys)

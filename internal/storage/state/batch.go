@@ -23,6 +23,9 @@ const (
 // Batch reads keys and then stages writes to them, and locates each key only once.
 // It is not safe for concurrent use, and must be released before its view.
 type Batch struct {
+	// IsCatchingUp means that no vote waits for this node, so GetMany may use more goroutines than cores.
+	IsCatchingUp bool
+
 	view *View
 	// keys is the argument of the first GetMany. ranks holds the index in entries of each, or -1.
 	keys  []protocol.Hash
@@ -52,7 +55,7 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	}
 	v.store.pacer.beginBatch()
 	defer v.store.pacer.endBatch()
-	sorted := v.sortPresentKeys(keys)
+	sorted := v.store.sortPresentKeys(keys)
 	ranks, entries := slices.Repeat([]int32{-1}, len(keys)), make([]trie.Entry, len(sorted))
 	var hasDuplicate atomic.Bool
 	_ = parallel.ForEachRange(len(sorted), minGatheredCount, func(start, end int) error {
@@ -70,7 +73,8 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	}
 	b.keys, b.ranks, b.entries, b.groups = keys, ranks, entries, (&edit{writes: entries}).listGroups()
 	values, maxPinnedCount := make([][]byte, len(keys)), int(v.store.pages.leaves.getMaxCount()/maxPinnedShare)
-	err := b.loadGroups(func(_ int, group *editGroup) error {
+	err := runConcurrently(len(b.groups), b.countLoadWorkers(), func(groupIndex int) error {
+		group := &b.groups[groupIndex]
 		if err := v.walkGroup(group); err != nil {
 			return err
 		}
@@ -88,16 +92,6 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 		return nil, err
 	}
 	return values, nil
-}
-
-// loadGroups is forEachGroup. A large batch on disk gets twice the workers, so that the cores verify pages during the reads.
-func (b *Batch) loadGroups(load func(workerIndex int, group *editGroup) error) error {
-	const minKeyCount = 40_000
-	if len(b.entries) < minKeyCount || !b.view.store.UsesDirectIO() {
-		return forEachGroup(b.groups, load)
-	}
-	middle := len(b.groups) / 2
-	return parallel.RunTasks(true, func() error { return forEachGroup(b.groups[:middle], load) }, func() error { return forEachGroup(b.groups[middle:], load) })
 }
 
 // Stage is View.Stage, and then Release. It is fastest for writes in the order of the keys that were read.

@@ -81,6 +81,7 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	s.backlog.pageCount += update.pageCount
 	s.backlog.writeCount += update.writeCount
 	s.backlog.blockCount += blockCount
+	s.pacer.isCatchingUp.Store(blockCount > 1 && s.pages.isDirect.Load())
 	backlogPercent := s.backlog.computePercent(s.liveSize.Load())
 	if backlogPercent >= urgentPercent {
 		s.pacer.isSavepointUrgent.Store(true)

@@ -65,8 +65,8 @@ func (v *View) isSampleCached(keys []protocol.Hash) bool {
 }
 
 // sortPresentKeys returns, in key order, the indexes of the keys that may be present.
-func (v *View) sortPresentKeys(keys []protocol.Hash) []int32 {
-	selected := v.store.signersFilter.selectKeys(keys)
+func (s *Store) sortPresentKeys(keys []protocol.Hash) []int32 {
+	selected := s.signersFilter.selectKeys(keys)
 	sorted := sortIndexes(len(selected), func(position int32) *protocol.Hash { return &keys[selected[position]] })
 	for rank, position := range sorted {
 		sorted[rank] = selected[position]
@@ -76,7 +76,7 @@ func (v *View) sortPresentKeys(keys []protocol.Hash) []int32 {
 
 // lookUpKeys calls use for each walk, with the index in keys of each of its entries.
 func (v *View) lookUpKeys(keys []protocol.Hash, use func(w *walker, indexes []int32)) error {
-	sorted := v.sortPresentKeys(keys)
+	sorted := v.store.sortPresentKeys(keys)
 	return parallel.ForEachRange(len(sorted), minKeysPerWorker, func(start, end int) error {
 		entries := make([]trie.Entry, min(end-start, maxWalkKeyCount))
 		for indexes := range slices.Chunk(sorted[start:end], maxWalkKeyCount) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"sync"
 
 	"nerova.example/ledger/internal/platform/vfs"
 )
@@ -97,7 +98,7 @@ func (w *pageWriter) waitForWrites(maxCount int) (err error) {
 }
 
 func (w *pageWriter) getMaxBatchCount() int {
-	if w.isAsynchronous && w.pacer.isSavepointUrgent.Load() {
+	if w.isAsynchronous && w.pacer.isUrgent() {
 		return urgentBatchCount
 	}
 	return 1
@@ -107,10 +108,19 @@ func (w *pageWriter) isSyncDue() bool {
 	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= w.getMaxBatchCount()*maxUnsyncedWriteCount
 }
 
-func (w *pageWriter) syncPages() error {
-	if err := cmp.Or(w.flushBatch(), w.waitForWrites(0)); err != nil || w.unsyncedSize == 0 {
-		return err
+// startSync returns a function that waits until the pages written so far are durable. While the
+// node is catching up, the sync starts in the background, and otherwise in that function.
+func (w *pageWriter) startSync() (waitForSync func() error) {
+	err := cmp.Or(w.flushBatch(), w.waitForWrites(0))
+	if err != nil || w.unsyncedSize == 0 {
+		return func() error { return err }
 	}
 	w.unsyncedSize, w.unsyncedWriteCount = 0, 0
-	return w.pages.file.Sync()
+	waitForSync = sync.OnceValue(w.pages.file.Sync)
+	if w.overlapsSyncs() {
+		go waitForSync() //nolint:errcheck // The caller gets the same result.
+	}
+	return waitForSync
 }
+
+func (w *pageWriter) overlapsSyncs() bool { return w.isAsynchronous && w.pacer.isCatchingUp.Load() }

@@ -16,7 +16,7 @@ func writeScatteredPages(store *Store, pageCount uint32) (err error) {
 	defer func() { _ = writer.waitForWrites(0) }()
 	for index := uint32(0); index < pageCount && err == nil; index++ {
 		if err = writer.writePages(extent{2 * index, 1}, nil, true); err == nil && (writer.isSyncDue() || index == pageCount-1) {
-			err = writer.syncPages()
+			err = writer.startSync()()
 		}
 	}
 	return err

@@ -46,10 +46,7 @@ func (s *Store) replaceSavepoint(view *View, writeTrie func(writer *savepointWri
 	}
 	maps.Copy(writer.keptBranches, previous.discardedBranches)
 	writer.isAsynchronous = !s.options.HasManualSavepoints && s.pages.isDirect.Load()
-	defer func() {
-		_ = writer.waitForWrites(0) // Writes remain only after another error.
-		writer.unpinNodes()
-	}()
+	defer writer.abandonNodes()
 	root := view.root.getFirstChild()
 	if err := writeTrie(&writer, &root); err != nil {
 		return err

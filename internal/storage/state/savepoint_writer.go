@@ -19,10 +19,17 @@ type savepointWriter struct {
 	readers       []*branchReader
 	overlayPage   overlayPage
 	overlayBuffer [2 * pageSize]byte
-	// unpublished holds the dirty nodes whose pages are not synced yet.
-	unpublished []writtenNode
-	// replacedBranches stay cached until then, because they may be the bases of patches.
+	// unsynced collects the written nodes. syncing holds the earlier ones, whose sync has started.
+	unsynced, syncing unpublishedNodes
+}
+
+// unpublishedNodes are dirty nodes whose pages are not known to be durable.
+type unpublishedNodes struct {
+	nodes []writtenNode
+	// replacedBranches stay cached until the nodes are published, because they may be the bases of patches.
 	replacedBranches []cacheKey
+	// waitForSync is nil until the sync has started.
+	waitForSync func() error
 }
 
 // overlayPage collects overlays for a page that is allocated and not yet written.
@@ -127,7 +134,7 @@ func (w *savepointWriter) replaceBranch(storedReference reference, stored *node,
 		written.encode(&changed.reference)
 		changed.dirty, kept[index] = nil, compareChild(stored.getReference(index), &written, previous.delta, changed.delta)
 	}
-	w.replacedBranches = append(w.replacedBranches, storedReference.getCacheKey())
+	w.unsynced.replacedBranches = append(w.unsynced.replacedBranches, storedReference.getCacheKey())
 	return w.writeBranch(c, w.pinBranch(c, stored, reader.replaced, unwritten.hashes), stored, &kept)
 }
 
@@ -243,12 +250,14 @@ func (w *savepointWriter) finishOverlayPage() error {
 
 func (w *savepointWriter) addUnpublished(written writtenNode, c *child) {
 	written.page, written.cached.key = c.page, c.getCacheKey()
-	w.unpublished = append(w.unpublished, written)
+	w.unsynced.nodes = append(w.unsynced.nodes, written)
 }
 
 func (w *savepointWriter) publishIfDue() error {
 	if !w.isSyncDue() {
 		return nil
+	} else if w.overlapsSyncs() {
+		return w.syncNodes()
 	}
 	return w.publishNodes()
 }
@@ -267,31 +276,63 @@ func (n *writtenNode) pinCopy(cache *nodeCache, source *node) {
 	n.cached.fillPage(source)
 }
 
-// publishNodes syncs the written nodes and redirects their readers to the pages.
-// It caches them first, which removes what was cached for the pages' earlier contents.
+// publishNodes syncs and publishes all written nodes.
 func (w *savepointWriter) publishNodes() error {
+	if err := w.syncNodes(); err != nil {
+		return err
+	}
+	return w.publishSyncing()
+}
+
+// syncNodes starts the sync of the unsynced nodes, after it has published those of the previous one.
+func (w *savepointWriter) syncNodes() error {
 	if err := w.finishOverlayPage(); err != nil {
 		return err
 	}
-	if err := w.syncPages(); err != nil {
+	if err := w.publishSyncing(); err != nil {
 		return err
 	}
-	for index := range w.unpublished {
-		w.unpublished[index].cached.shouldInsert = true
-	}
-	w.unpinNodes()
-	for _, written := range w.unpublished {
-		written.dirty.page = written.page
-		written.dirty.node.Store(nil)
-	}
-	w.pages.branches.removeKeys(w.replacedBranches)
-	w.unpublished, w.replacedBranches = w.unpublished[:0], w.replacedBranches[:0]
+	w.unsynced, w.syncing = w.syncing, w.unsynced
+	w.syncing.waitForSync = w.startSync()
 	return nil
 }
 
-func (w *savepointWriter) unpinNodes() {
-	for index := range w.unpublished {
-		if written := &w.unpublished[index]; written.cache != nil {
+// publishSyncing waits for the started sync, and redirects the readers of its nodes to the pages.
+// It caches them first, which removes what was cached for the pages' earlier contents.
+func (w *savepointWriter) publishSyncing() error {
+	synced := &w.syncing
+	if synced.waitForSync == nil {
+		return nil
+	}
+	if err := synced.waitForSync(); err != nil {
+		return err
+	}
+	for index := range synced.nodes {
+		synced.nodes[index].cached.shouldInsert = true
+	}
+	synced.unpinNodes()
+	for _, written := range synced.nodes {
+		written.dirty.page = written.page
+		written.dirty.node.Store(nil)
+	}
+	w.pages.branches.removeKeys(synced.replacedBranches)
+	*synced = unpublishedNodes{nodes: synced.nodes[:0], replacedBranches: synced.replacedBranches[:0]}
+	return nil
+}
+
+// abandonNodes ends the I/O and the pins that remain after an error.
+func (w *savepointWriter) abandonNodes() {
+	_ = w.waitForWrites(0)
+	if w.syncing.waitForSync != nil {
+		_ = w.syncing.waitForSync()
+	}
+	w.syncing.unpinNodes()
+	w.unsynced.unpinNodes()
+}
+
+func (u *unpublishedNodes) unpinNodes() {
+	for index := range u.nodes {
+		if written := &u.nodes[index]; written.cache != nil {
 			written.cache.unpinNodes([]*pinnedNode{&written.cached})
 		}
 	}
@@ -321,7 +362,7 @@ func (w *savepointWriter) freeSubtree(r reference, depth int) error {
 	if r.isLeaf() || w.keptBranches[r] {
 		return nil
 	}
-	w.replacedBranches = append(w.replacedBranches, r.getCacheKey())
+	w.unsynced.replacedBranches = append(w.unsynced.replacedBranches, r.getCacheKey())
 	reader := w.acquireReader()
 	defer w.releaseReader(reader)
 	branch, err := reader.loadNode(child{reference: r}, depth)

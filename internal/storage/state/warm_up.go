@@ -25,20 +25,21 @@ const (
 
 // WarmUpCaches does ahead of the first burst what would slow it down. It backs the leaf
 // cache with physical memory, reads the branches that fit, and the leaves if all of them fit, and
-// then loads the filter of signer sets. The store is usable meanwhile. It ends early after Close or a
+// loads the filter of signer sets. The store is usable meanwhile. It ends early after Close or a
 // failed read, and must be called at most once.
 func (s *Store) WarmUpCaches() {
-	defer s.loadSignersFilter()
 	liveSize := s.liveSize.Load()
 	pageCount, runStep := liveSize/pageSize, background.RunStep
 	frameCount := pageCount * 5 / 4 // Leaves split as the state grows.
 	if liveSize <= s.options.maxBufferedSize {
+		defer s.loadSignersFilter()
 		s.pages.leaves.populateFrames(frameCount, coldLeafCount)
 	} else { // Every miss reads the disk, so nothing waits for the population.
 		runStep = func(step func()) { step() }
 		var populator sync.WaitGroup
 		defer populator.Wait()
 		populator.Go(func() { s.pages.leaves.populateFrames(frameCount, math.MaxInt) })
+		s.loadSignersFilter() // The branches take minutes.
 	}
 	shouldLoadLeaves := pageCount <= s.pages.leaves.getMaxCount()
 	steps, ctx := errgroup.WithContext(context.Background())

@@ -46,15 +46,25 @@ type Fetcher struct {
 	downloader     *Downloader
 	canExtendRange func([]*protocol.Block) bool
 	logger         *slog.Logger
-	// checked holds, by height, the block that is being verified. Its Certificate is set once it is.
-	checked map[uint64]*Fetched
+	readAhead      readAhead
+	// verified holds the uncommitted blocks whose certificates are valid, by height.
+	verified    map[uint64]chain.CertifiedBlock
+	isVerifying bool
+	// finishedHeight is the argument of the last FinishHeight.
+	finishedHeight uint64
+	// offered is the first and the last height of the latest Fetched with successors. Blocks up to singleHeight get none.
+	offered      heightRange
+	singleHeight uint64
 	// wasHeadFetched means that the last commit was of a downloaded block.
 	wasHeadFetched bool
 }
 
 // NewFetcher returns a Fetcher without peers. NewDownloader describes isBusy.
 func NewFetcher(target *chain.Chain, isBusy func() bool, logger *slog.Logger) *Fetcher {
-	return &Fetcher{downloader: NewDownloader(isBusy), canExtendRange: target.CanExtendRange, logger: logger, checked: map[uint64]*Fetched{}}
+	return &Fetcher{
+		downloader: NewDownloader(isBusy), canExtendRange: target.CanExtendRange, logger: logger,
+		readAhead: readAhead{target: target}, verified: map[uint64]chain.CertifiedBlock{},
+	}
 }
 
 // SetValidatorCount is Downloader.SetValidatorCount. It must precede the first HandleStatus.
@@ -83,8 +93,9 @@ func (f *Fetcher) HandleUnavailable(now time.Duration, sender protocol.PublicKey
 // FinishHeight closes the download of a committed height, and reports whether it had delivered the block.
 func (f *Fetcher) FinishHeight(now time.Duration, height uint64) (wasFetched bool) {
 	wasFetched = f.HasFetched(height)
-	f.wasHeadFetched = wasFetched
-	delete(f.checked, height)
+	f.wasHeadFetched, f.finishedHeight = wasFetched, height
+	delete(f.verified, height)
+	f.readAhead.finishHeight(height)
 	f.downloader.MarkCommitted(now, height)
 	return wasFetched
 }
@@ -94,24 +105,29 @@ func (f *Fetcher) WasHeadFetched() bool { return f.wasHeadFetched }
 
 // HasFetched reports whether the block at height is downloaded and its certificate verified.
 func (f *Fetcher) HasFetched(height uint64) bool {
-	return f.checked[height] != nil && f.checked[height].Certificate != nil
+	return f.verified[height].Block != nil
 }
 
-// Advance fills the download window and verifies the next block.
+// Advance fills the download window, verifies the buffered blocks, reads their state ahead and reports the next one.
 func (f *Fetcher) Advance(now time.Duration, position Position) effect.List {
-	head, height := position.Head, position.Head.Header.Height+1
+	head := position.Head
 	effects := f.requestBlocks(now, position)
-	switch child := f.checked[height]; {
-	case position.Committing != nil:
-		effects.Add(f.verifyRange(position.Committing.System, position.Committing.Header.Height+1, position.CheckpointHeight)...)
-	case position.HasDecidedBlock:
-	case !f.HasFetched(height):
-		effects.Add(f.verifyRange(head.System, height, position.CheckpointHeight)...)
-	case child.Block.Header.ParentHash != head.Hash:
-		second := protocol.CertifiedHeader{Header: child.Block.Header, Certificate: child.Certificate.Certificate()}
+	system, height := head.System, head.Header.Height+1
+	if position.Committing != nil {
+		system, height = position.Committing.System, position.Committing.Header.Height+1
+	} else if position.HasDecidedBlock && !f.HasFetched(height) {
+		return effects // The decided block may be a transition.
+	}
+	verified := f.listVerified(height)
+	effects.Add(f.verifyBlocks(system, height, verified, position.CheckpointHeight)...)
+	effects.Add(f.readAhead.startTasks(system, head.Header.Height+1, verified)...)
+	switch {
+	case position.Committing != nil || position.HasDecidedBlock || len(verified) == 0:
+	case verified[0].Block.Header.ParentHash != head.Hash:
+		second := protocol.CertifiedHeader{Header: verified[0].Block.Header, Certificate: verified[0].Certificate.Certificate()}
 		effects.Add(ConflictFound{Conflict: &ConflictError{First: *head.CertifiedHeader, Second: second}})
 	default:
-		effects.Add(*child, effect.Wake{At: now})
+		effects.Add(f.offerRange(verified), effect.Wake{At: now})
 	}
 	return effects
 }
@@ -140,32 +156,60 @@ func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects e
 	return effects
 }
 
-// listRange returns the buffered blocks from height on that can form a chain.Range.
-func (f *Fetcher) listRange(height, checkpointHeight uint64) (downloaded []*wire.Block) {
-	for blocks := []*protocol.Block(nil); f.canExtendRange(blocks) && f.downloader.PeekBlock(height) != nil; height++ {
-		block := f.downloader.PeekBlock(height)
-		if downloaded, blocks = append(downloaded, block), append(blocks, block.Block); height == checkpointHeight || height+1 == checkpointHeight {
-			break
-		}
+// listVerified returns the consecutive verified blocks from height on. Only the last can end a range.
+func (f *Fetcher) listVerified(height uint64) (verified []chain.CertifiedBlock) {
+	for ; f.HasFetched(height); height++ {
+		verified = append(verified, f.verified[height])
 	}
-	return downloaded
+	return verified
 }
 
-// verifyRange verifies the certificates from height on, which system governs.
-func (f *Fetcher) verifyRange(system *rules.System, height, checkpointHeight uint64) effect.List {
-	if f.checked[height] != nil || f.downloader.PeekBlock(height) == nil {
+// endsRange reports whether the blocks after block must wait until it is executed.
+func endsRange(block *protocol.Block, checkpointHeight uint64) bool {
+	return block.Header.IsTransition() || block.Header.Height == checkpointHeight || block.Header.Height+1 == checkpointHeight
+}
+
+// offerRange returns the first of verified with those that can form a chain.Range with it. If only
+// the first block of a range was committed, the range may have failed. Its other blocks are then
+// offered singly, which reports a divergence at its height after one more execution of each.
+func (f *Fetcher) offerRange(verified []chain.CertifiedBlock) Fetched {
+	height := verified[0].Block.Header.Height
+	if height == f.offered.earliest+1 {
+		f.singleHeight = f.offered.latest
+	}
+	blocks := []*protocol.Block{verified[0].Block}
+	for height > f.singleHeight && len(blocks) < len(verified) && f.canExtendRange(blocks) {
+		blocks = append(blocks, verified[len(blocks)].Block)
+	}
+	if len(blocks) > 1 {
+		f.offered = heightRange{height, height + uint64(len(blocks)) - 1}
+	}
+	return Fetched{Block: verified[0].Block, Certificate: verified[0].Certificate, Successors: verified[1:len(blocks)]}
+}
+
+// verifyBlocks verifies the certificates of the buffered blocks that follow earlier, which start at height.
+// system governs height, and so every later one up to the first transition.
+func (f *Fetcher) verifyBlocks(system *rules.System, height uint64, earlier []chain.CertifiedBlock, checkpointHeight uint64) effect.List {
+	if f.isVerifying || len(earlier) > 0 && endsRange(earlier[len(earlier)-1].Block, checkpointHeight) {
 		return nil
 	}
-	downloaded, pending := f.listRange(height, checkpointHeight), &Fetched{}
-	f.checked[height] = pending
+	height += uint64(len(earlier))
+	downloaded := f.listDownloaded(height, checkpointHeight)
+	if len(downloaded) == 0 {
+		return nil
+	}
+	f.isVerifying = true
 	var verified []chain.CertifiedBlock
 	var err error
 	return effect.List{effect.Run{Name: "verify certificate", Work: func() error {
 		verified, err = verifyCertificates(system, downloaded)
 		return nil
 	}, Done: func(now time.Duration) effect.List {
-		if f.checked[height] == pending {
-			f.recordVerified(height, verified)
+		f.isVerifying = false
+		for _, block := range verified {
+			if block.Block.Header.Height > f.finishedHeight {
+				f.verified[block.Block.Header.Height] = block
+			}
 		}
 		if rejectedHeight := height + uint64(len(verified)); err != nil && f.downloader.PeekBlock(rejectedHeight) == downloaded[len(verified)] {
 			sender := f.downloader.RejectBlock(now, rejectedHeight)
@@ -173,6 +217,17 @@ func (f *Fetcher) verifyRange(system *rules.System, height, checkpointHeight uin
 		}
 		return nil
 	}}}
+}
+
+// listDownloaded returns the buffered blocks from height on that can form a chain.Range.
+func (f *Fetcher) listDownloaded(height, checkpointHeight uint64) (downloaded []*wire.Block) {
+	for blocks := []*protocol.Block(nil); f.canExtendRange(blocks) && f.downloader.PeekBlock(height) != nil; height++ {
+		block := f.downloader.PeekBlock(height)
+		if downloaded, blocks = append(downloaded, block), append(blocks, block.Block); endsRange(block.Block, checkpointHeight) {
+			break
+		}
+	}
+	return downloaded
 }
 
 // verifyCertificates also returns the blocks before the first invalid one.
@@ -185,13 +240,4 @@ func verifyCertificates(system *rules.System, downloaded []*wire.Block) (verifie
 		verified = append(verified, chain.CertifiedBlock{Block: block.Block, Certificate: certificate})
 	}
 	return verified, nil
-}
-
-// recordVerified gives only the first block successors, so that the others are executed singly if the range fails.
-func (f *Fetcher) recordVerified(height uint64, verified []chain.CertifiedBlock) {
-	delete(f.checked, height)
-	for _, block := range verified {
-		f.checked[block.Block.Header.Height] = &Fetched{Block: block.Block, Certificate: block.Certificate}
-		f.checked[height].Successors = verified[1:]
-	}
 }

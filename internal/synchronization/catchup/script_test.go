@@ -46,8 +46,9 @@ func certifyBlock(n *consensustest.Node, a consensustest.Arguments) wire.Block {
 }
 
 func commitBlock(n *consensustest.Node, a consensustest.Arguments) {
-	block := n.GetBlock(a.GetString("block"))
-	_, err := n.Chain.Commit(block, n.BuildCertificate(protocol.VotePrecommit, block.Header.Height, block.Hash))
+	block, err := n.Chain.Validate(n.Chain.Head(), n.GetBlock(a.GetString("block")).Block())
+	require.NoError(n.T, err)
+	_, err = n.Chain.Commit(block, n.BuildCertificate(protocol.VotePrecommit, block.Header.Height, block.Hash))
 	require.NoError(n.T, err)
 	n.BeginHeight()
 }
@@ -90,6 +91,10 @@ func TestFetcherScripts(t *testing.T) {
 			"claim": func(a consensustest.Arguments) { f.HandleStatus(getSender(n, a), n.ParseStatus(a), 0) },
 			"deliver": func(a consensustest.Arguments) {
 				n.RecordEffects(f.HandleBlock(n.Now, getSender(n, a), certifyBlock(n, a)))
+			},
+			"commit": func(a consensustest.Arguments) {
+				commitBlock(n, a)
+				f.FinishHeight(n.Now, n.Chain.Head().Header.Height)
 			},
 			"advance": func(a consensustest.Arguments) {
 				n.RecordEffects(f.Advance(n.Now, Position{Head: n.Chain.Head(), CheckpointHeight: uint64(a.GetInt("checkpoint")), IsVotingLive: a.HasKey("voting")}))

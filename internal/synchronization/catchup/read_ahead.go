@@ -1,0 +1,79 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// A task takes blocks until they hold readAheadTransactionCount transactions, which fill the disk's queue several times.
+	readAheadTransactionCount = 3000
+	// The second task keeps the disk busy while the first one decodes its blocks, or waits for its last reads.
+	maxReadAheadTaskCount = 2
+	// typicalLeafCount is assumed for each transaction of a running task.
+	typicalLeafCount = 2
+)
+
+// stateReader is the part of *chain.Chain that reads ahead.
+type stateReader interface {
+	GetReadAheadCapacity() int
+	ReadAhead(system *rules.System, blocks []*protocol.Block) (leafCount int)
+}
+
+// readAhead loads the state of verified blocks while earlier ones are executed, hashed and written.
+// It stays within the leaf cache, which would otherwise evict leaves before their blocks use them.
+type readAhead struct {
+	target stateReader
+	// tasks holds the started tasks with an uncommitted block, by ascending height.
+	tasks        []*readAheadTask
+	runningCount int
+}
+
+type readAheadTask struct {
+	lastHeight uint64
+	leafCount  int
+}
+
+// startTasks takes consecutive blocks that system governs. It omits the one at executingHeight, which reads its own state.
+func (r *readAhead) startTasks(system *rules.System, executingHeight uint64, verified []chain.CertifiedBlock) (effects effect.List) {
+	for len(verified) > 0 && r.runningCount < maxReadAheadTaskCount {
+		startedHeight, leafCount := executingHeight, 0
+		for _, task := range r.tasks {
+			startedHeight, leafCount = max(startedHeight, task.lastHeight), leafCount+task.leafCount
+		}
+		var blocks []*protocol.Block
+		transactionCount := 0
+		for ; len(verified) > 0 && transactionCount < readAheadTransactionCount; verified = verified[1:] {
+			if block := verified[0].Block; block.Header.Height > startedHeight {
+				blocks, transactionCount = append(blocks, block), transactionCount+len(block.Transactions)
+			}
+		}
+		if transactionCount == 0 || leafCount+typicalLeafCount*transactionCount > r.target.GetReadAheadCapacity() {
+			break
+		}
+		effects.Add(r.startTask(system, blocks, typicalLeafCount*transactionCount))
+	}
+	return effects
+}
+
+func (r *readAhead) startTask(system *rules.System, blocks []*protocol.Block, estimatedLeafCount int) effect.Run {
+	task := &readAheadTask{lastHeight: blocks[len(blocks)-1].Header.Height, leafCount: estimatedLeafCount}
+	r.tasks, r.runningCount = append(r.tasks, task), r.runningCount+1
+	var leafCount int
+	return effect.Run{Name: "read state ahead", Work: func() error {
+		leafCount = r.target.ReadAhead(system, blocks)
+		return nil
+	}, Done: func(time.Duration) effect.List {
+		task.leafCount, r.runningCount = leafCount, r.runningCount-1
+		return nil
+	}}
+}
+
+func (r *readAhead) finishHeight(height uint64) {
+	r.tasks = slices.DeleteFunc(r.tasks, func(task *readAheadTask) bool { return task.lastHeight <= height })
+}
