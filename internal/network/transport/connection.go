@@ -25,9 +25,10 @@ type connection struct {
 	isMultiplexed bool
 	// isLocalStandby is the isStandby of the sent preface.
 	isLocalStandby bool
-	// isRemoteDelegated means that the other end presented a delegation.
-	isRemoteDelegated bool
-	writtenLane       Lane
+	// isRemoteDelegated means that the other end presented a delegation, which ends at delegationExpiresAtMs.
+	isRemoteDelegated     bool
+	delegationExpiresAtMs uint64
+	writtenLane           Lane
 }
 
 // writeChunks packs chunks into full TLS records, and the records into few

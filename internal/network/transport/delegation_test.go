@@ -61,3 +61,15 @@ func TestInvalidDelegationIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestDelegatedSessionEndsWithItsDelegation(t *testing.T) {
+	t.Parallel()
+	peer := startNode(t)
+	delegate := startDelegate(t, protocol.GenerateKey(), func(d *votingkey.Delegation, _ **protocol.PrivateKey) {
+		d.ExpiresAtMs = uint64(time.Now().Add(5 * time.Second).UnixMilli())
+	})
+	peer.SetPeers([]Peer{{PublicKey: delegate.publicKey, IsValidator: true}})
+	delegate.SetPeers(peer.asValidator())
+	peer.waitForLog(errDelegationExpired.Error())
+	peer.waitForChanges(delegate, true, false)
+}

@@ -81,6 +81,9 @@ func (r monitoredReader) Read(destination []byte) (int, error) {
 func (s *session) checkLiveness() {
 	l := &s.liveness
 	l.ageTicks++
+	if s.hasExpiredDelegation() {
+		s.cancel(errDelegationExpired)
+	}
 	if l.isReading.Load() {
 		l.silentTicks.Add(1)
 	}

@@ -122,6 +122,9 @@ func (t *Transport) exchangePrefaces(p *peerState, c *connection, sessionID rand
 	if c.isRemoteDelegated = verifyPeerKey(c.tls.ConnectionState(), p.key) != nil; c.isRemoteDelegated && c.remotePreface.isStandby {
 		return errDelegatedStandby
 	}
+	if delegation, found := findDelegation(c.tls.ConnectionState()); found {
+		c.delegationExpiresAtMs = delegation.ExpiresAtMs
+	}
 	if c.isLocalStandby && !(offered & c.remotePreface.capabilities).Contains(CapabilityStandby) {
 		return errPeerLacksParked
 	}
