@@ -15,7 +15,7 @@ Any commit can become a release while the rules of version 6 still change. A rea
 
 ## Where the limit applies
 
-Wrong guess: the genesis hash covers those two values only through `state_root`, which a node with an existing state never recomputes. Editing them in `genesis.json` keeps the hash and makes that node treat its network as a devnet. That is a known issue until version 6 is frozen.
+Wrong guess: the genesis hash covers those two values only through `state_root`, which a node with an existing state never recomputes. Editing them in `genesis.json` keeps the hash and makes that node treat its network as a devnet. So the node also compares both values with its state at each start, and otherwise drops the unfrozen versions. A devnet whose governance has changed either one before their activation loses them too. Recomputing the root from the opening balances would tell the two apart, and would delay every start of a large devnet.
 
 Capping only the readiness signal would have left a node that executes version 6 from a hand-made genesis, accepts snapshots of it and reports it as supported. A node outside a devnet instead gets a registry without the version. Signals, confirmations, snapshots, metrics and `upgrade check` follow from that registry. If a later build activates the frozen version, this build stops as `unsupported_version`, like any older release, and does not report a digest mismatch.
 

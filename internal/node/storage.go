@@ -105,7 +105,7 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	s.closers = append(s.closers, s.state)
 	go s.state.WarmUpCaches()
 	stateHeight := s.state.GetStatistics().SavepointHeight
-	s.chain, err = chain.Open(document.Checkpoint(), options.Registry, s.state, log)
+	s.chain, err = openChainWithPermittedVersions(options, document, s.state, log)
 	switch {
 	case errors.Is(err, blocklog.ErrNotCommitted):
 		return 0, fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)

@@ -14,7 +14,6 @@ import (
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/testnet/devnet"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -86,10 +85,7 @@ func TestEditedGenesisFileDoesNotMakeADevnet(t *testing.T) {
 		highestVersion = slices.Max(append(status.GetSupportedVersions(), 0))
 		return highestVersion > 0
 	})
-
-	knownissue.ExpectFailure(t, "the node supports an unfrozen version", func(t require.TestingT) {
-		require.EqualValues(t, lastFrozenVersion, highestVersion, "the node supports an unfrozen version")
-	})
+	require.EqualValues(t, lastFrozenVersion, highestVersion, "the node supports an unfrozen version")
 }
 
 func TestRealNetworkDoesNotBeginWithAnUnfrozenVersion(t *testing.T) {
