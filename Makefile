@@ -143,6 +143,13 @@ check-guards-quick: ## Check that each of those changes still compiles, and run 
 check-deploy: ## Test the alert rules and the systemd unit (needs promtool and systemd-analyze)
 	scripts/check_deploy.sh
 
+.PHONY: check-iso20022
+check-iso20022: ## Read the samples in ISO20022_DIRECTORY, and validate all ISO 20022 output against its schemas (needs xmllint)
+	@test -d "$(ISO20022_DIRECTORY)/schemas" || { echo "ISO20022_DIRECTORY must name a directory with schemas/ and samples/" >&2; exit 2; }
+	xmllint --version
+	NEROVA_ISO20022_DIRECTORY="$$(cd "$(ISO20022_DIRECTORY)" && pwd)" go test -trimpath -count=1 -p 1 ./internal/iso20022
+	NEROVA_ISO20022_DIRECTORY="$$(cd "$(ISO20022_DIRECTORY)" && pwd)" go test -trimpath -count=1 -run '^TestISO20022' ./test/e2e
+
 .PHONY: vulncheck
 vulncheck: ## Report known vulnerabilities in called code (needs the Go vulnerability database)
 	go run golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION) ./...

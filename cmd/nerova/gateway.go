@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/gateway"
 	"nerova.example/ledger/internal/gateway/httpapi"
+	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/internal/platform/logqueue"
 	"nerova.example/ledger/protocol"
 )
@@ -25,7 +26,7 @@ type gatewayFlags struct {
 	network                           *networkFlags
 	service                           gateway.Config
 	server                            httpapi.Config
-	listenAddress                     string
+	listenAddress, accountsPath       string
 	keys, watchedAccounts, nodeTokens []string
 }
 
@@ -46,6 +47,7 @@ func newGatewayCommand() *cobra.Command {
 	addClientTokensFlag(command, &f.server.TokensPath)
 	flags.StringArrayVar(&f.keys, "key", nil, "key `file` or exec:PROGRAM, for its own account, or as ADDRESS=KEY for another; repeat it for each account and signer")
 	flags.StringSliceVar(&f.watchedAccounts, "watch", nil, "`addresses` of further accounts, which the gateway only reads")
+	flags.StringVar(&f.accountsPath, accountsFlag, "", accountsFlagUsage)
 	flags.StringArrayVar(&f.nodeTokens, "node-token", nil, "`NODE=FILE` with the token for one --node, in place of --token-file")
 	flags.BoolVar(&f.service.UsesIndex, "use-index", false, "read events and statements from the statement index instead of whole blocks; a node can then omit an entry")
 	flags.DurationVar(&f.service.RequestTimeout, "request-timeout", gateway.DefaultRequestTimeout, "longest wait for an outcome, which is then unknown")
@@ -80,6 +82,11 @@ func newGatewayTokenCommand() *cobra.Command {
 func (f *gatewayFlags) runGateway(command *cobra.Command) (err error) {
 	if f.service.RequestTimeout <= 0 || f.service.MaxInFlight <= 0 {
 		return newUsageError("--request-timeout is %s and --max-in-flight is %d, expected positive values", f.service.RequestTimeout, f.service.MaxInFlight)
+	}
+	if command.Flags().Changed(accountsFlag) {
+		if f.server.Identifiers, err = iso20022.LoadAccounts(f.accountsPath); err != nil {
+			return fmt.Errorf("--%s: %w", accountsFlag, err)
+		}
 	}
 	f.network.adjustConfig = f.adjustClientConfig
 	if f.service.Ledger, err = f.network.openClient(); err != nil {

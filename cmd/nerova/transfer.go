@@ -13,23 +13,29 @@ const repetitionHelp = "A --payment-id is paid at most once, however often and w
 
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "transfer --key FILE (--to ADDRESS --amount AMOUNT | --file CSV)",
-		Short: "Pay one recipient or a CSV file, and verify the receipts",
-		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
+		Use:   "transfer --key FILE (--to ADDRESS --amount AMOUNT | --file CSV | --file XML --accounts CSV)",
+		Short: "Pay one recipient, a CSV file or a pain.001, and verify the receipts",
+		Long: "Pay one recipient, a CSV file or a pain.001, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
 			"The columns are payment_id, to, amount, and optionally asset, reference and created_at.\n" +
 			"Every row is validated before any is sent. The account pays each ID once, however the\n" +
-			"file is copied, split, merged or edited. Files need protocol version 4.",
+			"file is copied, split, merged or edited. Files need protocol version 4.\n\nWith --file and --accounts:\n" +
+			"The file is an ISO 20022 pain.001, which is answered by a pain.002. Each --key pays for its own\n" +
+			"account, or all for that of --from. A repetition pays nothing twice. It needs protocol version 6.",
 		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
 			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +
-			"  nerova transfer --key alice.key --file payments.csv",
+			"  nerova transfer --key alice.key --file payments.csv\n" +
+			"  nerova transfer --key alice.key --file pain.001.xml --accounts accounts.csv",
 		Args: cobra.NoArgs,
 	}
 	keyFiles, single, file := addSigningFlags(command), addPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
+	message := addMessageFileFlags(command)
 	if command.Flag(paymentIDFlag) != nil {
 		command.MarkFlagsMutuallyExclusive("file", paymentIDFlag, idempotencyKeyFlag)
 	}
 	network := setClientAction(command, func(ledger *client.Client, _ []string) error {
-		if command.Flag("file").Changed {
+		if command.Flag(accountsFlag).Changed {
+			return message.payMessage(command, ledger, *keyFiles, file.path, file.options.IsDryRun)
+		} else if command.Flag("file").Changed {
 			return file.payFile(command, ledger, *keyFiles, single.asset)
 		}
 		return submitPayment(command, ledger, *keyFiles, single, single.buildOperation)

@@ -108,6 +108,8 @@ type Event struct {
 
 	// terms is the ledger's form of Hold.
 	terms *hold.Hold
+	// originalReference is that of the payment that a return repays.
+	originalReference string
 }
 
 // appendEvents appends the events of entry that concern the gateway's accounts. Each event that
@@ -125,7 +127,7 @@ func (s *Service) appendEvents(ctx context.Context, events []Event, entry *clien
 		base.Payer = contents.Account
 	}
 	if contents.Original != nil {
-		base.OriginalPaymentID = contents.Original.ID
+		base.OriginalPaymentID, base.originalReference = contents.Original.ID, contents.Original.Reference
 	}
 	list := listSuccessEvents
 	if receipt.Result.Code != protocol.ResultSucceeded {

@@ -129,6 +129,23 @@ func scaleDecimal(decimal string) protocol.Amount {
 	return scaled
 }
 
+// formatSum is the inverse of scaleDecimal.
+func formatSum(sum protocol.Amount) string {
+	return strings.TrimSuffix(strings.TrimRight(sum.FormatDecimal(sumScale), "0"), ".")
+}
+
+// SumByCurrency returns the decimal sum in each currency of transactions, which belong to one message.
+func SumByCurrency(transactions []*Transaction) map[string]string {
+	sums, texts := map[string]protocol.Amount{}, map[string]string{}
+	for _, transaction := range transactions {
+		sums[transaction.Currency], _ = sums[transaction.Currency].Add(scaleDecimal(transaction.Amount)) // ReadMessage has checked the total.
+	}
+	for currency, sum := range sums {
+		texts[currency] = formatSum(sum)
+	}
+	return texts
+}
+
 // parseTime parses an xs:dateTime or an xs:date.
 func parseTime(text string, zone *time.Location) (_ time.Time, isValid bool) {
 	layout := time.DateOnly

@@ -27,6 +27,8 @@ type Options struct {
 	Accounts *Accounts
 	// Scope is a part of the payment IDs of a pain.001, except UETRs. A sender that reuses identifiers gives each period its own.
 	Scope string
+	// Size is the length of the input, or 0 if it is unknown.
+	Size int64
 }
 
 type messageReader struct {
@@ -46,8 +48,13 @@ type messageReader struct {
 // gives an error, and a Message whose Rejection explains it. The error may wrap ErrTooLarge.
 func ReadMessage(input io.Reader, options Options) (*Message, error) {
 	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{scope: options.Scope}}
+	if options.Size > MaxMessageSize {
+		r.source.refusal = errMessageTooLarge
+	}
 	err := r.visitChildren(r.readEnvelope)
-	if _, namesLine := errors.AsType[*xml.SyntaxError](err); err != nil && !namesLine {
+	if r.source.refusal != nil {
+		err, r.rejection = r.source.refusal, nil
+	} else if _, namesLine := errors.AsType[*xml.SyntaxError](err); err != nil && !namesLine {
 		err = fmt.Errorf("line %d: %w", r.getLine(), err)
 	} else if err == nil && r.message.Type == "" {
 		err = fmt.Errorf("the document contains %s, expected pain.001, pacs.008, pacs.002, pacs.004 or pacs.028", cmp.Or(r.foreignDefinition, "no ISO 20022 message"))
@@ -91,7 +98,7 @@ func (r *messageReader) readEnvelope(start xml.StartElement) (err error) {
 
 func (r *messageReader) getError() error {
 	if r.rejection == nil {
-		return nil
+		return r.source.refusal
 	}
 	return r.rejection
 }
@@ -167,8 +174,7 @@ func (f *fieldReader) checkTotal(header *element, total controlTotal) {
 
 func (f *fieldReader) checkSum(header *element, name string, total controlTotal) {
 	if stated := f.readDecimal(f.findElement(header, name)); stated != "" && scaleDecimal(stated) != total.sum {
-		sum := strings.TrimSuffix(strings.TrimRight(total.sum.FormatDecimal(sumScale), "0"), ".")
-		f.failf(CodeControlSum, "%s of %s is %s, but the amounts sum to %s", name, header.name, stated, sum)
+		f.failf(CodeControlSum, "%s of %s is %s, but the amounts sum to %s", name, header.name, stated, formatSum(total.sum))
 	}
 }
 

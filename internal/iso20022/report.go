@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"maps"
@@ -40,6 +41,13 @@ func WriteReport(output io.Writer, m *Message, now time.Time) error {
 		})
 	}
 	return w.finishDocument()
+}
+
+// IsCustomerReport reports whether input begins as a pain.002 of WriteReport does.
+func IsCustomerReport(input io.Reader) bool {
+	const maxPrologSize = 256
+	start, _ := io.ReadAll(io.LimitReader(input, maxPrologSize))
+	return bytes.Contains(start, []byte(definitionCustomerStatus))
 }
 
 // combineStatuses returns the status of a group. StatusMixed means that some are accepted, so it must not hide an unknown outcome.

@@ -43,12 +43,19 @@ type limitedSource struct {
 	size  int64
 	// elementStart is size at the start of the current element.
 	elementStart int64
+	// refusal is a reason not to read the message. Reading continues to the end of its header, so that the report can name it.
+	refusal error
 }
 
+var errMessageTooLarge = fmt.Errorf("%w: it exceeds %d bytes", ErrTooLarge, MaxMessageSize)
+
 func (s *limitedSource) Read(destination []byte) (int, error) {
-	if s.size > MaxMessageSize {
-		return 0, fmt.Errorf("%w: it exceeds %d bytes", ErrTooLarge, MaxMessageSize)
-	} else if s.size-s.elementStart > maxElementSize {
+	switch {
+	case s.refusal != nil && s.size > maxElementSize:
+		return 0, s.refusal
+	case s.size > MaxMessageSize:
+		return 0, errMessageTooLarge
+	case s.size-s.elementStart > maxElementSize:
 		return 0, fmt.Errorf("%w: a header or a transaction exceeds %d bytes", ErrTooLarge, maxElementSize)
 	}
 	size, err := s.input.Read(destination)
@@ -95,8 +102,8 @@ func (s *scanner) readToken() (xml.Token, error) {
 		}
 	case xml.EndElement:
 		s.depth--
-	case xml.Directive:
-		return nil, errors.New("the message has a DTD, which ISO 20022 does not allow")
+	case xml.Directive: // The decoder never interprets it.
+		s.source.refusal = errors.New("the message has a DTD, which ISO 20022 does not allow")
 	}
 	return token, err
 }

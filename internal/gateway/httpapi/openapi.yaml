@@ -136,6 +136,59 @@ paths:
       responses:
         "200": {description: The assets., content: {application/json: {schema: {$ref: "#/components/schemas/Assets"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/iso20022/outgoing:
+    post:
+      operationId: executeMessage
+      summary: Execute an ISO 20022 message that this participant has written
+      description: |
+        A pain.001 pays, a pacs.008 reserves, a pacs.002 settles or rejects, a pacs.004 returns, and a
+        pacs.028 reads a status. A repetition moves nothing twice. Never send another bank's message here.
+      parameters:
+        - {name: duration_ms, in: query, schema: {type: integer, format: int64, minimum: 1000, maximum: 2592000000, default: 3600000}, description: The lifetime of the holds of a pacs.008.}
+        - {name: id_scope, in: query, schema: {type: string}, description: "A label, such as the month, that makes a reused EndToEndId of a pain.001 a new payment. A repetition must have the same."}
+      requestBody: &messageBody {required: true, content: {application/xml: {schema: {type: string, format: binary}}}}
+      responses: &reportResponses
+        "200": {description: "A pain.002 for a pain.001, and otherwise a pacs.002. Decide by the TxSts of each transaction.", content: &xmlContent {application/xml: {schema: {type: string, format: binary}}}}
+        "202": {description: "A report in which some transaction is PDNG. Repeat the request.", content: *xmlContent}
+        "400":
+          description: A report that rejects the message as a whole, or an Error.
+          content: {application/xml: {schema: {type: string, format: binary}}, application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+        "413": {description: A report that rejects the message for its size., content: *xmlContent}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/iso20022/incoming:
+    post:
+      operationId: checkMessage
+      summary: Compare another bank's pacs.008, pacs.002, pacs.004 or pacs.028 with the ledger
+      description: It signs nothing, and needs only the scope read.
+      requestBody: *messageBody
+      responses: *reportResponses
+  /v1/iso20022/camt.053:
+    get:
+      operationId: getCashStatement
+      summary: Read a statement as a camt.053.001.08
+      parameters:
+        - &identifiedAccount {name: account, in: query, required: true, schema: {type: string}, description: "An address, or an identifier of the accounts file."}
+        - {name: asset, in: query, required: true, schema: {type: string}}
+        - {name: since, in: query, required: true, schema: {type: string}, description: "A time with a zone, or a date, which means midnight UTC."}
+        - {name: until, in: query, schema: {type: string}, description: "As since, and exclusive. The default includes the present."}
+      responses:
+        "200": {description: The statement., content: *xmlContent}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/iso20022/camt.054:
+    get:
+      operationId: getNotification
+      summary: Read the debits and credits of a page of events as a camt.054.001.08
+      parameters:
+        - *identifiedAccount
+        - {name: cursor, in: query, required: true, schema: {type: string}, description: "As in /v1/events. The NtryRef of an entry is a cursor too."}
+        - {name: limit, in: query, schema: {type: integer}, description: As in /v1/events.}
+        - {name: wait_ms, in: query, schema: {type: integer}, description: As in /v1/events.}
+      responses:
+        "200":
+          description: The notification, which may have no entry.
+          headers: {Next-Cursor: {schema: {type: string}, description: The cursor of the next request.}}
+          content: *xmlContent
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: checkHealth

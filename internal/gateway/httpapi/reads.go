@@ -142,8 +142,8 @@ func (s *Server) getBalances(ctx context.Context, p *parameters) (balancesRespon
 	return balancesResponse{balances}, err
 }
 
-func (s *Server) readEvents(ctx context.Context, p *parameters) (page gateway.EventPage, err error) {
-	query := gateway.EventQuery{MaxCount: int(p.parseInteger("limit", 31)), Wait: defaultEventWait}
+func (p *parameters) parseEventQuery() (query gateway.EventQuery, err error) {
+	query = gateway.EventQuery{MaxCount: int(p.parseInteger("limit", 31)), Wait: defaultEventWait}
 	if p.Has("wait_ms") {
 		query.Wait = time.Duration(p.parseInteger("wait_ms", 31)) * time.Millisecond
 	}
@@ -156,14 +156,19 @@ func (s *Server) readEvents(ctx context.Context, p *parameters) (page gateway.Ev
 	}
 	// A default would silently skip the events of a reader that has lost its cursor.
 	if cursor := p.Get("cursor"); cursor == "" {
-		return page, gateway.NewError(gateway.CodeInvalidRequest, "cursor is required: that of an event or a page, a height, or latest")
+		return query, gateway.NewError(gateway.CodeInvalidRequest, "cursor is required: that of an event or a page, a height, or latest")
 	} else if cursor != "latest" {
 		if query.From, err = gateway.ParseCursor(cursor); err != nil {
-			return page, err
+			return query, err
 		}
 	}
-	if p.err != nil {
-		return page, p.err
+	return query, p.err
+}
+
+func (s *Server) readEvents(ctx context.Context, p *parameters) (gateway.EventPage, error) {
+	query, err := p.parseEventQuery()
+	if err != nil {
+		return gateway.EventPage{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -191,10 +196,14 @@ func (s *streamWriter) Write(data []byte) (int, error) {
 	return s.w.Write(data)
 }
 
+func (p *parameters) parseStatementQuery() gateway.StatementQuery {
+	return gateway.StatementQuery{Account: p.parseAddress("account"), Asset: p.Get("asset"), Since: p.parseTime("since"), Until: p.parseTime("until")}
+}
+
 // serveStatement streams the entries before the totals, so that a statement of any length takes constant memory.
 func (s *Server) serveStatement(w http.ResponseWriter, r *request) error {
 	p := &parameters{Values: r.query}
-	query := gateway.StatementQuery{Account: p.parseAddress("account"), Asset: p.Get("asset"), Since: p.parseTime("since"), Until: p.parseTime("until")}
+	query := p.parseStatementQuery()
 	if p.err != nil {
 		return p.err
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"nerova.example/ledger/internal/gateway"
+	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/platform/periodic"
 )
@@ -40,6 +41,8 @@ const (
 // Config describes a Server.
 type Config struct {
 	Service *gateway.Service
+	// Identifiers maps the IBANs and BICs of ISO 20022 messages. Without it, those are refused.
+	Identifiers *iso20022.Accounts
 	// TokensPath is a tokens file, as a node has. It is required.
 	TokensPath string
 	// CertificatePath and KeyPath enable TLS, which any address but loopback requires.
@@ -71,12 +74,14 @@ const readScopes = credentials.ScopeRead | credentials.ScopeSubmit
 
 // Server serves one gateway.Service.
 type Server struct {
-	service     *gateway.Service
-	logger      *slog.Logger
-	credentials *credentialFiles
-	mux         http.ServeMux
-	bodyMemory  *semaphore.Weighted
-	refusals    *prometheus.CounterVec
+	service       *gateway.Service
+	logger        *slog.Logger
+	credentials   *credentialFiles
+	mux           http.ServeMux
+	bodyMemory    *semaphore.Weighted
+	identifiers   *iso20022.Accounts
+	messageMemory *semaphore.Weighted
+	refusals      *prometheus.CounterVec
 	// draining ends when the shutdown begins.
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -85,6 +90,7 @@ type Server struct {
 // NewServer reads the files that config names.
 func NewServer(config Config) (*Server, error) {
 	s := &Server{service: config.Service, logger: config.Logger, bodyMemory: semaphore.NewWeighted(maxBodyMemory)}
+	s.identifiers, s.messageMemory = config.Identifiers, semaphore.NewWeighted(maxMessageMemory)
 	s.credentials = &credentialFiles{config: config}
 	if err := s.credentials.loadFiles(); err != nil {
 		return nil, err
@@ -112,7 +118,7 @@ func NewServer(config Config) (*Server, error) {
 }
 
 func (s *Server) listRoutes() []route {
-	return slices.Concat(s.listWriteRoutes(), s.listReadRoutes(), s.listOperatorRoutes())
+	return slices.Concat(s.listWriteRoutes(), s.listReadRoutes(), s.listMessageRoutes(), s.listOperatorRoutes())
 }
 
 func (s *Server) newHandler(r route) http.HandlerFunc {

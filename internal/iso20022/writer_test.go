@@ -1,0 +1,91 @@
+package iso20022
+
+import (
+	"encoding/xml"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/iso20022/isotest"
+	"nerova.example/ledger/protocol"
+)
+
+const markup = `</a><TxSts>ACSC</TxSts>&"]]>`
+
+func TestReportKeepsTextAsText(t *testing.T) {
+	payment := isotest.Payment{EndToEndID: "&lt;/a>&amp;é", UETR: isotest.FormatUETR(1), Amount: "0.000001"}
+	for _, document := range []string{
+		isotest.FormatPayments("&lt;M>", payment), isotest.FormatCreditTransfer("&lt;M>", payment), isotest.FormatReturn("&lt;M>", "&lt;R>", payment),
+		isotest.FormatStatus("ACCP", "", payment), isotest.FormatStatusRequest(payment),
+	} {
+		message := mustRead(t, document)
+		message.Transactions[0].Outcome = Outcome{StatusRejected, ExplainRejection(strings.Repeat(markup+"\x00é", 10))}
+		report := formatReport(t, message)
+		require.Equal(t, []string{"RJCT NARR"}, isotest.ListStatuses(t, report))
+		require.Contains(t, report, "<OrgnlEndToEndId>&lt;/a&gt;&amp;é</OrgnlEndToEndId>")
+	}
+}
+
+func TestGroupIsPendingWhileAnyOutcomeIsUnknown(t *testing.T) {
+	for expected, statuses := range map[Status][2]Status{
+		StatusSettled: {StatusSettled, StatusSettled}, StatusRejected: {StatusRejected, StatusRejected},
+		StatusMixed: {StatusSettled, StatusRejected}, StatusPending: {StatusRejected, StatusPending},
+	} {
+		message := mustRead(t, listTestMessages()[0])
+		message.Transactions[0].Outcome.Status, message.Transactions[1].Outcome.Status = statuses[0], statuses[1]
+		report := formatReport(t, message)
+		isotest.RequireValid(t, report)
+		require.Contains(t, report, "<GrpSts>"+expected)
+		require.Contains(t, report, "<PmtInfSts>"+expected)
+	}
+}
+
+func TestReportNamesThePaymentForItsPayer(t *testing.T) {
+	original := mustRead(t, isotest.FormatCreditTransfer("M-1", interbankPayment))
+	original.Transactions[0].Outcome.Status = StatusSettled
+	reported := mustRead(t, formatReport(t, original)).Transactions[0]
+	require.Equal(t, original.Transactions[0].PaymentID, reported.PaymentID)
+	require.Equal(t, []protocol.Address{payerAddress, payeeAddress}, []protocol.Address{reported.Payer.Address, reported.Payee.Address})
+	require.Equal(t, &Original{MessageID: "M-1", Definition: "pacs.008.001.08", Payers: []*Party{reported.Payer}, Money: Money{"12.5", "EUR"}, Status: StatusSettled}, reported.Original)
+}
+
+func TestStatementsListEveryKindOfEntry(t *testing.T) {
+	now, money, longText := time.Unix(1.8e9, 0), Money{"1.50", "EUR"}, strings.Repeat(markup, 5)
+	entries := []Entry{
+		{ID: "1-0-1", Money: money, Time: now, Counterparty: payeeAddress, PaymentID: isotest.FormatUETR(1), Reference: "INV-1"},
+		{ID: "2-0-2", IsCredit: true, Money: money, Time: now, Counterparty: payeeAddress, PaymentID: "R", OriginalPaymentID: "TxId/T-1", OriginalReference: "INV-2", Reason: "MD06"},
+		{ID: "3-0-2", IsCredit: true, Money: money, Time: now},
+		{ID: "4-0-1", Money: money, Time: now, Counterparty: protocol.Address{3}, PaymentID: longText, Reference: "\x01", OriginalPaymentID: longText, OriginalReference: longText, Reason: longText},
+	}
+	type parsedEntry struct {
+		Indicator  string `xml:"CdtDbtInd"`
+		EndToEndID string `xml:"NtryDtls>TxDtls>Refs>EndToEndId"`
+		UETR       string `xml:"NtryDtls>TxDtls>Refs>UETR"`
+		TxID       string `xml:"NtryDtls>TxDtls>Refs>TxId"`
+		Creditor   string `xml:"NtryDtls>TxDtls>RltdAgts>CdtrAgt>FinInstnId>BICFI"`
+		Reason     string `xml:"NtryDtls>TxDtls>RtrInf>Rsn>Cd"`
+	}
+	expected := []parsedEntry{
+		{"DBIT", "INV-1", isotest.FormatUETR(1), "", isotest.PayeeBIC, ""}, {"CRDT", "INV-2", "", "T-1", isotest.PayeeBIC, "MD06"},
+		{Indicator: "CRDT", EndToEndID: placeholder}, {Indicator: "DBIT"},
+	}
+	for _, period := range []*Period{nil, {now, now.Add(time.Hour), "EUR", "5.00", "5.00", "3.00", "3.00"}} {
+		for _, count := range []int{0, len(entries)} {
+			statement, output := &Statement{Account: payerAddress, Entries: entries[:count], Period: period}, new(strings.Builder)
+			require.NoError(t, statement.CheckSchema())
+			require.NoError(t, WriteStatement(output, statement, buildAccounts(t), now))
+			require.Empty(t, isotest.ListStatuses(t, output.String()))
+			var parsed struct {
+				Statement    []parsedEntry `xml:"BkToCstmrStmt>Stmt>Ntry"`
+				Notification []parsedEntry `xml:"BkToCstmrDbtCdtNtfctn>Ntfctn>Ntry"`
+			}
+			require.NoError(t, xml.Unmarshal([]byte(output.String()), &parsed))
+			require.ElementsMatch(t, expected[:count], append(parsed.Statement, parsed.Notification...))
+		}
+	}
+	for _, money := range []Money{{"0.000001", "EUR"}, {"1", "GOLD"}, {strings.Repeat("9", 19), "EUR"}} {
+		require.ErrorContains(t, (&Statement{Entries: []Entry{{Money: money}}}).CheckSchema(), "cannot express")
+	}
+}
