@@ -57,6 +57,7 @@ func main() {
 	flag.StringVar(&s.StateDirectory, "state-directory", "", "directory of each validator's initial state, with {index} replaced")
 	flag.StringVar(&s.binary, "binary", "nerova-6", "the returning validator's binary in -release-directory, such as cold-6")
 	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the payments; 0 is uniform")
+	flag.BoolVar(&s.HasPaymentIDs, "payment-ids", false, "generate payments with IDs, and holds; needs -initial-version 6")
 	flag.IntVar(&s.TemporaryValidatorCount, "temporary-validators", 146, "validators that exist only in the generated blocks")
 	flag.Float64Var(&s.rate, "rate", 3000, "transactions per second while the validator returns")
 	flag.BoolVar(&s.usesSnapshot, "snapshot", false, "load a snapshot instead of replaying")
