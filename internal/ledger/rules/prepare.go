@@ -35,6 +35,9 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 	if err != nil {
 		return nil
 	}
+	if keys, isPrepared := definition.listPreparedKeys(system, transactions); isPrepared {
+		return keys
+	}
 	scope := &preparationScope{definition: definition, genesis: system.Genesis}
 	preparations := make([]preparation, len(transactions))
 	return definition.decodeSteps(system, transactions, nil, func(index int, decoded step, refusal *protocol.Refusal) {
@@ -43,6 +46,20 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 			transactions[index].Attachment().Store(&preparations[index])
 		}
 	})
+}
+
+// listPreparedKeys returns the keys of transactions if each of them has a preparation.
+func (d *Definition) listPreparedKeys(system *System, transactions protocol.Transactions) (keys []protocol.Hash, isPrepared bool) {
+	for index, transaction := range transactions {
+		prepared := d.findPreparation(system, transaction)
+		if prepared == nil {
+			return nil, false
+		}
+		if keys = append(keys, prepared.keys...); index == min(sampleSize, len(transactions))-1 {
+			keys = slices.Grow(keys, min((len(keys)+index)/(index+1), maxEstimatedKeyCount)*(len(transactions)-index))
+		}
+	}
+	return keys, true
 }
 
 // ReleasePreparations frees what Prepare attached, which is larger than a transfer itself.

@@ -51,7 +51,7 @@ func (c *Chain) GetReadAheadCapacity() int {
 	return c.store.GetReadAheadCapacity() * 2 * rangeCachePercent / 100
 }
 
-// ReadAhead caches the state that committed blocks under system read, and returns the most leaves that this takes.
+// ReadAhead caches the state that committed blocks under system read, and estimates the leaves that this takes.
 func (c *Chain) ReadAhead(system *rules.System, blocks []*protocol.Block) (leafCount int) {
 	var keys []protocol.Hash
 	for _, block := range blocks {

@@ -30,10 +30,11 @@ func (s *Store) GetReadAheadCapacity() int {
 	return int(s.pages.leaves.getMaxCount())
 }
 
-// CountLeafReads returns the most leaves that a lookup of keys reads.
+// CountLeafReads estimates the leaves that a lookup of keys reads. A payment record follows a key in the same leaf.
 func (s *Store) CountLeafReads(keys []protocol.Hash) (count int) {
 	for index := range keys {
-		if !s.signersFilter.excludesKey(&keys[index]) {
+		sharesLeaf := index > 0 && sharePrefix(&keys[index-1], &keys[index], 64)
+		if !sharesLeaf && !s.signersFilter.excludesKey(&keys[index]) {
 			count++
 		}
 	}
