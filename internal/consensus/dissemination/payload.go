@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/protocol"
 )
 
@@ -59,11 +60,19 @@ func (p Payload) ExcludeTransactions(isExcluded func(blockIndex int, transaction
 
 // ExcludeRepeatedIDs keeps the first of several copies of a transaction. It follows ExcludeInvalidSignatures.
 func (p Payload) ExcludeRepeatedIDs() Payload {
-	isSeen := make(map[protocol.TransactionID]bool, p.CountTransactions())
-	return p.ExcludeTransactions(func(_ int, transaction *protocol.Transaction) bool {
-		isRepeated := isSeen[transaction.ID()]
-		isSeen[transaction.ID()] = true
-		return isRepeated
+	transactions := p.selectTransactions(p.contents.Excluded)
+	digests := make([]protocol.Hash, len(transactions))
+	for index, transaction := range transactions {
+		digests[index] = transaction.ID().Digest()
+	}
+	// The set numbers the distinct digests in order, so a first copy has the next number.
+	numbers, distinctCount := hashset.NewIn(digests).InsertAll(digests), uint32(0)
+	return p.ExcludeTransactions(func(blockIndex int, _ *protocol.Transaction) bool {
+		if numbers[blockIndex] < distinctCount {
+			return true
+		}
+		distinctCount++
+		return false
 	})
 }
 

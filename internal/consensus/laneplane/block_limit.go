@@ -49,6 +49,11 @@ func (l *blockLimit) getEstimate() int {
 	return sorted[1]
 }
 
+// getExecutionRate returns the estimate in units a second.
+func (l *blockLimit) getExecutionRate() float64 {
+	return float64(max(1, l.getEstimate())) / executionBudget.Seconds()
+}
+
 func (l *blockLimit) getUnits() int { return max(minBlockUnits, min(l.getEstimate(), l.ceiling)) }
 
 // getLaneUnits is getUnits without the effect of a single failure, which would leave a backlog at the origins.

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/storage/chain"
 )
 
 func TestSlowExecutionLowersTheBlockLimitAtOnceAndAStallOnlyBriefly(t *testing.T) {
@@ -54,4 +57,24 @@ func TestFollowerAdmitsLittleMoreThanItCommitsWhileItHasABacklog(t *testing.T) {
 	require.Equal(t, burstUnits, runSeconds(10, committedUnits))
 	require.Equal(t, 3750, runSeconds(4, 10*committedUnits))
 	require.Equal(t, burstUnits, runSeconds(10, committedUnits))
+}
+
+func TestProposerAnnouncesTwoPartsHoweverBusyItIs(t *testing.T) {
+	const blockUnits = 50_000
+	countParts := func(executionDuration time.Duration) (count int) {
+		p := Plane{blockLimit: newBlockLimit(), parentUnits: blockUnits}
+		p.Parent = &chain.Head{System: &rules.System{}}
+		p.Parent.System.Parameters.BlockIntervalMs = 1000
+		for range 3 {
+			p.blockLimit.recordExecution(blockUnits, executionDuration)
+		}
+		for nowMs, announcedMs := 0, 0; nowMs < 980; nowMs += 25 {
+			if (nowMs-announcedMs)*blockUnits/1000 >= p.computeMinPartUnits(time.Duration(1000-nowMs)*time.Millisecond) {
+				announcedMs, count = nowMs, count+1
+			}
+		}
+		return count
+	}
+	require.Equal(t, 2, countParts(200*time.Millisecond))
+	require.Equal(t, 2, countParts(800*time.Millisecond))
 }

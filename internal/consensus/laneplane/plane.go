@@ -31,6 +31,8 @@ type Plane struct {
 	censorship censorshipDetector
 	// isLoadLight means that the last block was below maxSparseRate.
 	isLoadLight bool
+	// parentUnits is the size of the last block.
+	parentUnits int
 	follower    followerLimit
 	// current and next are those of Current and Next.
 	current, next *heightState
@@ -98,9 +100,17 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 		roundTrip = validatorPeers{p}.GetRoundTrip(farthestFirst[len(farthestFirst)/3])
 	}
 	p.layouts, p.current.pullTime = p.listLayouts(), pullDelay+roundTrip
-	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval(), RoundTrip: roundTrip})
+	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval(), RoundTrip: roundTrip, NeedsHints: needsHints(height.Current)})
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	return nil
+}
+
+// needsHints reports whether the connected validators that need hints have a third of the power. The others can do without the rest.
+func needsHints(view *peers.View) bool {
+	power := view.SumPower(func(index int) bool {
+		return view.At(index).IsConnected() && !view.At(index).Supports(wire.CapabilityNoHints)
+	})
+	return 3*power >= view.Validators().TotalPower()
 }
 
 func (p *Plane) getBlockInterval() time.Duration {
@@ -153,8 +163,9 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 		sample := followerSample{at: now, committedUnits: block.OwnUnits, pendingUnits: pendingUnits}
 		p.config.Pool.SetAdmissionLimit(p.follower.recordCommit(sample, p.blockLimit.getUnits()))
 	}
+	p.parentUnits = units
 	p.isLoadLight = 1000*uint64(units) < maxSparseRate*(block.Head.Header.TimeMs-p.Parent.Header.TimeMs)
-	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions}
+	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions, Units: units}
 	if block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges
 	}

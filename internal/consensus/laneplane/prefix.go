@@ -16,6 +16,11 @@ const (
 	// minPrefixUnits is the least that an announcement adds. Each costs a message to
 	// every validator, and each part of a block hashes the upper trie again.
 	minPrefixUnits = 1500
+	// An announcement waits until its execution takes the time to the cutoff over leadDivisor, so the parts of a block shrink
+	// geometrically. Validators that are that many times slower than the proposer still finish each part by the cutoff.
+	leadDivisor = 3
+	// maxPartShare of a block is the most for which an announcement waits. Three parts cost little more than one, and ten cost twice as much.
+	maxPartShare = 0.4
 	// Announcements end minPrefixLead before the cutoff, and are tried every lanes.FlushInterval until then.
 	minPrefixLead = 20 * time.Millisecond
 	// maxPrefixRanges leaves the rest of wire.MaxRanges for the last announcement and the cutoff.
@@ -108,10 +113,19 @@ func (p *Plane) announcePrefix(now, startAt time.Duration, state *heightState, p
 		return effects
 	}
 	ranges, addedUnits := p.core.SelectRanges(limits)
-	if addedUnits < minPrefixUnits {
+	// A full block gains nothing by waiting.
+	if addedUnits < max(minPrefixUnits, min(p.computeMinPartUnits(state.cutoffAt-now), int(maxPartShare*float64(limits.MaxUnits)))) {
 		return append(effects, effect.Wake{At: now + lanes.FlushInterval})
 	}
 	announced := wire.Prefix{Height: state.view.Height(), ParentHash: parent.Hash, Ranges: ranges}
 	state.prefixes[state.view.Self()] = announced
 	return append(effects, effect.Send{Message: announced, Recipients: state.view.OtherKeys()})
+}
+
+// computeMinPartUnits returns how much an announcement must add while the cutoff is lead away. The busier
+// this node is, the fewer parts it makes, because their cost would then lower the capacity more than they save latency.
+func (p *Plane) computeMinPartUnits(lead time.Duration) int {
+	unitsPerSecond := p.blockLimit.getExecutionRate()
+	utilization := float64(p.parentUnits) / unitsPerSecond / p.getBlockInterval().Seconds()
+	return int(max(unitsPerSecond*lead.Seconds()/leadDivisor, min(utilization, maxPartShare)*float64(p.parentUnits)))
 }

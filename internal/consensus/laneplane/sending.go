@@ -33,6 +33,7 @@ type sender struct {
 // AdvanceSending implements dissemination.DataPlane.
 func (p *Plane) AdvanceSending(now time.Duration, conditions dissemination.SendingConditions) (effects effect.List) {
 	p.detectPause(now)
+	p.core.SetResources(conditions.UplinkRate, p.blockLimit.getExecutionRate())
 	if p.Current.IsValidator() {
 		deadline := p.announceProposers(now, conditions.Cutoffs)
 		effects = append(p.flushPool(now, deadline-hopMargin), p.reportTips(now, conditions)...)

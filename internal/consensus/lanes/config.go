@@ -15,16 +15,12 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
-	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/protocol"
 )
 
 // FlushInterval separates an origin's messages to one owner, and an owner's batches while they are not full.
 const FlushInterval = 25 * time.Millisecond
-
-// packedFormat has no signature hints, which cost narrow links more than they save processors.
-const packedFormat = broadcast.FormatPacked
 
 // Peers describes the other validators.
 type Peers interface {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -15,7 +16,7 @@ import (
 // forgeHeader signs a batch with any header, and with valid relays.
 func (n *network) forgeHeader(header wire.BatchHeader, list sigverify.HintedList) wire.Batch {
 	header.Relays = n.layout.chooseRelays(header.Lane.Owner, header.Sequence, n, isNeverSlow)
-	batch, err := signBatch(&n.planes[header.Lane.Owner].config, header, list)
+	batch, err := signBatch(&n.planes[header.Lane.Owner].config, header, wire.PackList(list, broadcast.FormatPacked))
 	require.NoError(n.t, err)
 	return batch
 }

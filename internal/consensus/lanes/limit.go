@@ -12,7 +12,7 @@ func (o *owner) findLimit(now time.Duration, units int) wire.LaneLimit {
 	window, layout, boost := &o.store.window, o.lane.ownership.layout, o.pacer.getBoost()
 	isWindowFull := units >= o.countFreeUnits()
 	switch {
-	case !isWindowFull && o.waitingUnits < window.getBatchUnits():
+	case !isWindowFull && o.waitingUnits < o.store.batching.getBatchUnits():
 		return wire.LimitNone
 	case isWindowFull:
 		return wire.LimitWindow

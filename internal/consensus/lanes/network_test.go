@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -204,7 +206,7 @@ func (n *network) forgeBatch(owner uint16, previous *wire.Batch, list sigverify.
 		header.Sequence, header.Previous = previous.Sequence+1, previous.ComputeHash(protocol.Hash{})
 	}
 	header.Relays = n.layout.chooseRelays(owner, header.Sequence, n, isNeverSlow)
-	batch, err := signBatch(&n.planes[owner].config, header, list)
+	batch, err := signBatch(&n.planes[owner].config, header, wire.PackList(list, broadcast.FormatPacked))
 	require.NoError(n.t, err)
 	return &batch
 }
@@ -248,6 +250,7 @@ func (n *network) proposeBlock(proposer int) (block collectedBlock) {
 }
 
 func (n *network) finishHeight(block Commit) {
+	block.Units = flowcontrol.CountUnits(block.Transactions...)
 	n.runFor(time.Millisecond)
 	block.TimeMs = cmp.Or(block.TimeMs, uint64(n.now.Milliseconds()))
 	for index, plane := range n.planes {

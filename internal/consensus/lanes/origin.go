@@ -146,7 +146,7 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 	if o.store.queueing > neutralDelay {
 		maxCommits *= 2
 	}
-	if fullBlockDivisor*flowcontrol.CountUnits(block.Transactions...) >= o.store.window.blockLimit {
+	if fullBlockDivisor*block.Units >= o.store.window.blockLimit {
 		o.recordScarcity(minCommitCount)
 	}
 	for _, used := range o.routes {

@@ -90,7 +90,7 @@ func (o *owner) advance(now time.Duration) effect.List {
 	if o.isCutting || o.waitingUnits == 0 || o.countFreeUnits() <= 0 || o.sequence >= o.lane.settled+wire.MaxRangeLength/2 {
 		return nil
 	}
-	batchUnits, laneRate := o.store.window.getBatchUnits(), o.store.window.getLaneRate(o.lane.ownership.layout, o.pacer.getBoost())
+	batchUnits, laneRate := o.store.batching.getBatchUnits(), o.store.window.getLaneRate(o.lane.ownership.layout, o.pacer.getBoost())
 	dueAt := o.pacer.nextAt
 	if o.waitingUnits < batchUnits {
 		dueAt = max(dueAt, o.flushAt)
@@ -99,9 +99,10 @@ func (o *owner) advance(now time.Duration) effect.List {
 		return o.timer.schedule(dueAt)
 	}
 	// On busy processors a batch takes longer than its pacing. A larger one makes up for that.
-	overdueUnits := int(o.pacer.computeRate(laneRate) * min(now-o.pacer.cutAt, FlushInterval).Seconds())
+	burst := o.store.batching.getBurstDuration()
+	overdueUnits := int(o.pacer.computeRate(laneRate) * min(now-o.pacer.cutAt, burst).Seconds())
 	list, origins, units := o.takeTurns(min(max(batchUnits, overdueUnits), maxBatchUnits))
-	o.pacer.recordBatch(now, units, laneRate, o.waitingUnits >= batchUnits)
+	o.pacer.recordBatch(now, burst, units, laneRate, o.waitingUnits >= batchUnits)
 	return effect.List{o.cutBatch(now, list, origins, units)}
 }
 
@@ -152,7 +153,7 @@ func (o *owner) takeTurns(maxUnits int) (list sigverify.HintedList, origins []*o
 // cutBatch verifies list before it signs, because an invalid signature would close the lane. One task runs at a time,
 // and a batch leaves only with the next sequence, so no two of one sequence do. Origins repeat what an unsigned one held.
 func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, origins []*originQueue, units int) effect.Run {
-	config := o.store.config
+	config, format := o.store.config, o.store.batching.getFormat()
 	header := wire.BatchHeader{
 		Position: o.lane.getPosition(o.sequence + 1), Previous: o.hash, Settled: min(o.lane.settled, o.sequence), Limit: o.findLimit(startedAt, units),
 		CutAtMs: uint32(startedAt.Milliseconds()), Relays: o.chooseRelays(startedAt),
@@ -168,7 +169,7 @@ func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, ori
 			list = slices.Delete(list, index, index+1)
 		}
 		if len(list) > 0 {
-			batch, signingErr = signBatch(config, header, list)
+			batch, signingErr = signBatch(config, header, wire.PackList(list, format))
 		}
 		return nil
 	}, Done: func(now time.Duration) (effects effect.List) {
@@ -188,8 +189,8 @@ func (o *owner) cutBatch(startedAt time.Duration, list sigverify.HintedList, ori
 	}}
 }
 
-func signBatch(config *Config, header wire.BatchHeader, list sigverify.HintedList) (batch wire.Batch, err error) {
-	batch = wire.NewBatch(header, wire.PackList(list, packedFormat))
+func signBatch(config *Config, header wire.BatchHeader, list wire.PackedList) (batch wire.Batch, err error) {
+	batch = wire.NewBatch(header, list)
 	batch.Signature, err = votingkey.Sign(config.Key, votingkey.Statement{Domain: protocol.DomainBatch, Value: batch.EncodeSigned(config.Genesis)})
 	return batch, err
 }

@@ -47,10 +47,10 @@ func (p *pacer) computeRate(laneRate float64) float64 {
 	return laneRate * max(minPacingGain, pacingGain-float64(p.getDelay())/float64(pacingDelay))
 }
 
-// recordBatch keeps up to one FlushInterval of unused time, so that a late timer does not lower the rate.
+// recordBatch keeps up to burst of unused time, so that a late timer does not lower the rate.
 // isBacklogged means that another full batch waits.
-func (p *pacer) recordBatch(now time.Duration, units int, laneRate float64, isBacklogged bool) {
-	step := float64(min(now-p.cutAt, FlushInterval)) / float64(boostPeriod)
+func (p *pacer) recordBatch(now, burst time.Duration, units int, laneRate float64, isBacklogged bool) {
+	step := float64(min(now-p.cutAt, burst)) / float64(boostPeriod)
 	switch delay := p.getDelay(); {
 	case delay >= boostDelay:
 		step *= -2 * float64(delay) / float64(boostDelay)
@@ -58,5 +58,5 @@ func (p *pacer) recordBatch(now time.Duration, units int, laneRate float64, isBa
 		step *= -0.25
 	}
 	p.boostExponent = min(max(0, p.boostExponent+step), math.Log2(maxBoost))
-	p.cutAt, p.nextAt = now, max(p.nextAt, now-FlushInterval)+time.Duration(float64(units)/p.computeRate(laneRate)*float64(time.Second))
+	p.cutAt, p.nextAt = now, max(p.nextAt, now-burst)+time.Duration(float64(units)/p.computeRate(laneRate)*float64(time.Second))
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/sendqueue"
@@ -19,12 +18,16 @@ type Height struct {
 	BlockInterval time.Duration
 	// RoundTrip is the longest one to the nearest two thirds of the validators.
 	RoundTrip time.Duration
+	// NeedsHints means that every quorum has a validator that verifies signatures much faster with hints.
+	NeedsHints bool
 }
 
 // Commit describes a committed block.
 type Commit struct {
 	TimeMs       uint64
 	Transactions protocol.Transactions
+	// Units is the flowcontrol.CountUnits of Transactions.
+	Units int
 	// Ranges formed the block. They are empty if they are unknown, as for a downloaded block.
 	Ranges wire.Ranges
 }
@@ -49,6 +52,7 @@ func NewPlane(now time.Duration, config Config) *Plane {
 		window:     newWindow(minRate),
 		ownerships: map[ownershipID]*ownership{}, laneByID: map[wire.LaneID]*lane{}, proposerUntil: map[protocol.PublicKey]time.Duration{},
 	}
+	p.store.batching.window = &p.store.window
 	p.repairer = &repairer{
 		store: p.store, delay: minRepairDelay, repliedTo: map[protocol.PublicKey]*replyAccount{},
 		silentUntil: map[protocol.PublicKey]time.Duration{}, reportedCounts: map[protocol.PublicKey]int{},
@@ -64,6 +68,7 @@ func NewPlane(now time.Duration, config Config) *Plane {
 func (p *Plane) BeginHeight(height Height) {
 	p.store.window.roundTrip = height.RoundTrip
 	p.store.window.blockInterval = height.BlockInterval
+	p.store.batching.needsHints = height.NeedsHints
 	p.store.setTerms(height.Layouts)
 	p.owners = slices.DeleteFunc(p.owners, func(own *owner) bool { return !p.store.isOpen(own.lane.ownership) })
 }
@@ -72,6 +77,11 @@ func (p *Plane) BeginHeight(height Height) {
 func (p *Plane) SetBlockLimit(units int) {
 	p.store.window.blockLimit = units
 	p.config.Statistics.BlockLimit.Store(int64(units))
+}
+
+// SetResources takes the bytes per second at which this node paces its link, or sendqueue.Unlimited, and the units that it executes in a second.
+func (p *Plane) SetResources(uplinkRate int, executionRate float64) {
+	p.store.batching.uplinkRate, p.store.batching.executionRate = uplinkRate, executionRate
 }
 
 // SetProposers opens the lanes of the validators that propose next, in order. A batch must be cut by deadline to be in the next block.
@@ -278,7 +288,7 @@ func (p *Plane) EnterRound() {
 
 // FinishHeight frees the windows of what block has committed.
 func (p *Plane) FinishHeight(now time.Duration, block Commit) (effects effect.List) {
-	p.store.window.recordBlock(block.TimeMs, flowcontrol.CountUnits(block.Transactions...))
+	p.store.window.recordBlock(block.TimeMs, block.Units)
 	p.store.finishHeight(now, block)
 	p.collector.dropDemands()
 	p.collector.arrivedAt = 0

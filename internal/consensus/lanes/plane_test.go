@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
@@ -101,7 +102,7 @@ func TestOwnerCutsNothingThatWaitedThroughItsPause(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.planes[0].RecordPause(n.now)
 	for _, expectedCount := range []uint64{0, 1} {
-		n.sendMessage(2, 0, wire.LaneForward{PackedList: wire.PackList(n.createTransfers(1), packedFormat)})
+		n.sendMessage(2, 0, wire.LaneForward{PackedList: wire.PackList(n.createTransfers(1), broadcast.FormatPacked)})
 		n.runFor(resumptionDuration)
 		require.Equal(t, expectedCount, n.planes[0].config.Statistics.CutBatches.Load())
 	}
@@ -236,9 +237,9 @@ func TestInvalidSignatureIsReportedAndClosesLane(t *testing.T) {
 
 func TestOwnerDropsInvalidSignatureAndBansItsOrigin(t *testing.T) {
 	n := newRegionalNetwork(t)
-	n.sendMessage(3, 0, wire.LaneForward{PackedList: wire.PackList(n.createForgery(), packedFormat)})
+	n.sendMessage(3, 0, wire.LaneForward{PackedList: wire.PackList(n.createForgery(), broadcast.FormatPacked)})
 	n.runFor(time.Second)
-	n.sendMessage(3, 0, wire.LaneForward{PackedList: wire.PackList(n.createTransfers(1), packedFormat)})
+	n.sendMessage(3, 0, wire.LaneForward{PackedList: wire.PackList(n.createTransfers(1), broadcast.FormatPacked)})
 	submitted := n.submitTransfers(2, 1)
 	n.requireCommitted(submitted, n.commitBlock(5))
 	require.False(t, n.planes[5].store.laneByID[wire.LaneID{}].ownership.isFaulty)

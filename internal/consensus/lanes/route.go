@@ -235,7 +235,7 @@ func (o *origin) forwardEntries(now time.Duration, used *route, queues ...int) (
 		if len(list) == 0 {
 			return effects
 		}
-		effects.Send(wire.LaneForward{Term: owned.term, PackedList: wire.PackList(list, packedFormat)}, owned.getKey())
+		effects.Send(wire.LaneForward{Term: owned.term, PackedList: wire.PackList(list, o.store.batching.getFormat())}, owned.getKey())
 	}
 }
 

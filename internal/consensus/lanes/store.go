@@ -23,9 +23,10 @@ const (
 
 // store holds the lanes of the open terms.
 type store struct {
-	config *Config
-	self   protocol.PublicKey
-	window window
+	config   *Config
+	self     protocol.PublicKey
+	window   window
+	batching batching
 	// layouts holds the open terms. The first is the one for new transactions.
 	layouts    []*Layout
 	ownerships map[ownershipID]*ownership

@@ -3,7 +3,6 @@ package lanes
 import (
 	"time"
 
-	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -23,12 +22,6 @@ const (
 	floorDecay      = 0.4
 	// ratePeriodMs is the least block time over which the committed rate is measured.
 	ratePeriodMs = 2000
-	// maxMessageUnits bounds a batch or a forward. It holds the largest transaction beside maxBatchUnits.
-	maxMessageUnits = wire.MaxPackedCount
-	// A batch is full at minBatchUnits, or at what keeps all lanes within maxBatchRate batches a second.
-	minBatchUnits = 64
-	maxBatchUnits = maxMessageUnits / 2
-	maxBatchRate  = 400
 )
 
 type committedBlock struct {
@@ -120,10 +113,6 @@ func (w *window) getSendLimit(layout *Layout, boost float64) int {
 // any getSendLimit, because the owner may have committed a block more or fewer.
 func (w *window) getReceiveLimit(layout *Layout) int {
 	return int((1.5*maxBoost+0.5)*w.peakRate*w.getDuration().Seconds())/len(layout.regions) + maxMessageUnits
-}
-
-func (w *window) getBatchUnits() int {
-	return min(max(minBatchUnits, int(w.rate/maxBatchRate)), maxBatchUnits)
 }
 
 // countBlocks returns how many blocks commit within duration if none is late.

@@ -1,0 +1,67 @@
+package lanes
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/sendqueue"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+const (
+	// maxMessageUnits bounds a batch or a forward. It holds the largest transaction beside maxBatchUnits.
+	maxMessageUnits = wire.MaxPackedCount
+	// A batch is full at minBatchUnits, or at what keeps all lanes within a number of batches a second. Each
+	// costs every validator a packet and a signature check, but a relay's copies of a large one block a narrow link.
+	minBatchUnits = 64
+	maxBatchUnits = maxMessageUnits / 2
+	idleBatchRate = 400
+	busyBatchRate = 125
+	// Processors count as idle while execution takes up to idleUtilization of the time, and as busy from busyUtilization on.
+	idleUtilization = 0.2
+	busyUtilization = 0.4
+	// minHintPressure is the result of getPressure from which on messages have hints.
+	minHintPressure = 0.25
+	// A busy owner makes up for a delay of busyBurst with one larger batch, and an idle one for FlushInterval.
+	busyBurst = 3 * FlushInterval
+	// A paced link has room if it has spareLinkBytes for each committed unit, which is three times what a transfer needs with hints.
+	spareLinkBytes = 650
+)
+
+// batching chooses the size and the format of this node's messages. It spends bandwidth to save CPU time as the processors
+// fill. A narrow link lowers the rate, and so their utilization, which undoes that even if the send queue has not noticed the link.
+type batching struct {
+	window *window
+	// These are the arguments of SetResources.
+	uplinkRate    int
+	executionRate float64
+	// needsHints is that of Height.
+	needsHints bool
+}
+
+// getPressure returns 0 for idle processors or a full link, and rises to 1 for busy processors.
+func (b *batching) getPressure() float64 {
+	rate := b.window.rate
+	if rate <= b.window.minRate || b.executionRate == 0 || (b.uplinkRate != sendqueue.Unlimited && float64(b.uplinkRate) < spareLinkBytes*rate) {
+		return 0
+	}
+	return min(max(0, (rate/b.executionRate-idleUtilization)/(busyUtilization-idleUtilization)), 1)
+}
+
+func (b *batching) getBatchUnits() int {
+	batchRate := idleBatchRate + b.getPressure()*(busyBatchRate-idleBatchRate)
+	return min(max(minBatchUnits, int(b.window.rate/batchRate)), maxBatchUnits)
+}
+
+// getBurstDuration returns how much unused time of its pacing an owner may spend at once.
+func (b *batching) getBurstDuration() time.Duration {
+	return FlushInterval + time.Duration(b.getPressure()*float64(busyBurst-FlushInterval))
+}
+
+// getFormat returns that of forwards and batches. Every validator reads both.
+func (b *batching) getFormat() broadcast.Format {
+	if b.needsHints && b.getPressure() >= minHintPressure {
+		return broadcast.FormatPackedWithHints
+	}
+	return broadcast.FormatPacked
+}
