@@ -95,7 +95,7 @@ func convertHoldResult(result client.HoldResult, err error, asset Asset) Outcome
 		return outcome
 	case errors.Is(err, client.ErrHoldEnded):
 		outcome := newHoldOutcome(result, asset)
-		outcome.Reason, outcome.Message = "hold_"+string(result.Status), err.Error()
+		outcome.Reason = "hold_" + string(result.Status)
 		return outcome
 	case isFailure:
 		resolution := client.Resolution{Status: client.ClassifyReceipt(failure.Receipt.Result.Code, false), Block: failure.Receipt.Block}

@@ -123,6 +123,9 @@ func (s *Service) submitUntilFinal(ctx context.Context, p client.Payment, signer
 func (s *Service) closeFailedID(ctx context.Context, p client.Payment, signers []protocol.Signer, failure Outcome, submit func() Outcome) Outcome {
 	result, err := s.ledger.CancelPayment(ctx, p, signers...)
 	if err == nil && result.Status == client.PaymentCanceled {
+		if failure.Reason == string(protocol.RefusalUnknownSender) {
+			failure.Reason = protocol.ResultInsufficientFunds.String() // The signers could cancel, so the account has never held the asset.
+		}
 		failure.Status, failure.Message = StatusFailed, "the payment ID is canceled, so another attempt needs a new one"
 		return failure.withBlock(result.Block, nil)
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,13 +36,11 @@ func (f *credentialFiles) hasTLS() bool {
 func (f *credentialFiles) loadFiles() error { return errors.Join(f.loadTokens(), f.loadCertificate()) }
 
 // loadTokens applies the valid lines, so that a typing error neither undoes a revocation nor locks out
-// other clients. An unreadable file admits nobody, unless the connections have used up the file descriptors.
+// other clients. An unreadable file admits nobody.
 func (f *credentialFiles) loadTokens() error {
 	text, readError := os.ReadFile(f.config.TokensPath)
 	grants, parseError := credentials.ParseTokens(string(text))
-	if !errors.Is(readError, syscall.EMFILE) && !errors.Is(readError, syscall.ENFILE) {
-		f.grants.Store(&grants)
-	}
+	f.grants.Store(&grants)
 	if err := errors.Join(readError, parseError); err != nil {
 		return fmt.Errorf("load the client tokens from %s: %w", f.config.TokensPath, err)
 	}

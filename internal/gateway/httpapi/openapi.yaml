@@ -342,7 +342,7 @@ components:
       additionalProperties: false
       required: [requests]
       properties:
-        requests: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/BatchItem"}}
+        requests: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/BatchItem"}}
     BatchItem:
       type: object
       additionalProperties: false

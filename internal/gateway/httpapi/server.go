@@ -7,16 +7,19 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"nerova.example/ledger/internal/gateway"
@@ -34,6 +37,8 @@ const (
 	readHeaderTimeout       = 10 * time.Second
 	transferTimeout         = time.Minute
 	idleTimeout             = 2 * time.Minute
+	// reservedDescriptorCount keeps the clients' connections from blocking those to the nodes, the external keys and the reload of the tokens.
+	reservedDescriptorCount = 1024
 	// drainTimeout is how long the requests in progress may take at shutdown. They then end with an unknown outcome.
 	drainTimeout = 10 * time.Second
 )
@@ -237,7 +242,16 @@ func (s *Server) Listen(hostPort string) (net.Listener, error) {
 	} else if !address.IP.IsLoopback() && !s.credentials.hasTLS() {
 		return nil, fmt.Errorf("address %s is not loopback, and so needs a TLS certificate and its key", hostPort)
 	}
-	return net.Listen("tcp", address.String())
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	return netutil.LimitListener(listener, max(descriptorCount/2, descriptorCount-reservedDescriptorCount)), nil
 }
 
 // Serve accepts connections until ctx ends, and then answers the requests in progress. It closes listener.

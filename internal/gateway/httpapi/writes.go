@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -22,11 +23,13 @@ const (
 // write is an operation that takes a JSON object.
 type write struct {
 	path string
-	run  func(ctx context.Context, body []byte) (gateway.Outcome, error)
+	// requestType is what openapi.yaml must describe.
+	requestType reflect.Type
+	run         func(ctx context.Context, body []byte) (gateway.Outcome, error)
 }
 
 func newWrite[Request any](path string, call func(context.Context, Request) (gateway.Outcome, error)) write {
-	return write{path, func(ctx context.Context, body []byte) (gateway.Outcome, error) {
+	return write{path, reflect.TypeFor[Request](), func(ctx context.Context, body []byte) (gateway.Outcome, error) {
 		var decoded Request
 		if err := decodeJSON(body, &decoded); err != nil {
 			return gateway.Outcome{}, err
@@ -122,6 +125,8 @@ func serveBatch(w http.ResponseWriter, r *request, writes map[string]write) erro
 	var batch batchRequest
 	if err := decodeJSON(r.body, &batch); err != nil {
 		return err
+	} else if len(batch.Requests) == 0 {
+		return gateway.NewError(gateway.CodeInvalidRequest, "requests is required, and must not be empty")
 	}
 	results := make([]batchResult, len(batch.Requests))
 	var group sync.WaitGroup
