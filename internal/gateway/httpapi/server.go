@@ -32,8 +32,8 @@ const (
 	// maxBodyMemory bounds the bodies of all requests in progress.
 	maxBodyMemory = 512 << 20
 	maxHeaderSize = 64 << 10
-	// maxStreamsPerConnection lets one HTTP/2 connection carry thousands of payments a second.
-	maxStreamsPerConnection = 10_000
+	// maxStreamsPerConnection is no higher because net/http scans every open stream for each frame that it sends.
+	maxStreamsPerConnection = 1000
 	readHeaderTimeout       = 10 * time.Second
 	transferTimeout         = time.Minute
 	idleTimeout             = 2 * time.Minute
