@@ -1,11 +1,15 @@
 package zip215
 
-import field "github.com/cloudflare/circl/math/fp25519"
+import (
+	"sync"
+
+	field "github.com/cloudflare/circl/math/fp25519"
+)
 
 // quadLaneCount is the number of 64-bit words in an AVX2 vector.
 const quadLaneCount = 4
 
-// avx2Arithmetic has the limbs and the bucket tables of vectorArithmetic, in half as many lanes.
+// avx2Arithmetic has half as many lanes as vectorArithmetic, and multiplies with the floating-point unit.
 var avx2Arithmetic = &arithmetic{
 	implementation: AVX2, hashChallenges: portableArithmetic.hashChallenges,
 	recoverXs: func(xs *[rootLaneCount]field.Elt, ys []field.Elt) {
@@ -15,34 +19,55 @@ var avx2Arithmetic = &arithmetic{
 	minBatchSize: 8, denseInvalidPeriod: 16, keyHints: &keyHintCache{},
 }
 
-// bucketQuad has one bucket for each lane.
-type bucketQuad = [quadLaneCount]*[4 * limbCount]uint64
+// floatBucket has the limbs of y - x, y + x, z and t. Each is an integer of at most 2^50 + 2^15 in magnitude.
+type floatBucket = [4 * limbCount]float64
 
-func selectQuad(row *bucketRow) bucketQuad { return bucketQuad{&row[0], &row[1], &row[2], &row[3]} }
+// bucketQuad has one bucket for each lane.
+type bucketQuad = [quadLaneCount]*floatBucket
+
+// quadRow has the bucket of each lane for one digit.
+type quadRow [quadLaneCount]floatBucket
+
+func (r *quadRow) selectBuckets() *bucketQuad { return &bucketQuad{&r[0], &r[1], &r[2], &r[3]} }
+
+// quadTable is indexed by digit. In a pooled table, every row but the first holds the identity.
+type quadTable [1<<(maxVectorWindowWidth-1) + 1]quadRow
+
+var (
+	floatIdentity = floatBucket{0: 1, limbCount: 1, 2 * limbCount: 1}
+	identityRow   = quadRow{floatIdentity, floatIdentity, floatIdentity, floatIdentity}
+)
+
+var quadTablePool = sync.Pool{New: func() any {
+	rows := new(quadTable)
+	for digit := range rows {
+		rows[digit] = identityRow
+	}
+	return rows
+}}
 
 func sumWindowsInQuads(parts [][]term, bitOffset, width uint, sums []pointSum) {
-	rows := rowPool.Get().(*rowTable)
+	rows := quadTablePool.Get().(*quadTable)
 	for _, terms := range parts {
 		fillBucketQuads(rows[:], terms, bitOffset, width)
 	}
 	// The bucket of digit n is part of n suffix sums, which accumulate in the last row.
-	maxDigit, doubledD := 1<<(width-1), &getLaneConstants().doubledCurveD[0]
-	suffixSums, windowSums := selectQuad(&rows[maxDigit]), selectQuad(&rows[0])
-	copy(rows[0][:quadLaneCount], rows[maxDigit][:])
+	maxDigit := 1 << (width - 1)
+	suffixSums, windowSums := rows[maxDigit].selectBuckets(), rows[0].selectBuckets()
+	rows[0] = rows[maxDigit]
 	for digit := maxDigit - 1; digit > 0; digit-- {
-		addSumQuad(&suffixSums, new(selectQuad(&rows[digit])), doubledD)
-		addSumQuad(&windowSums, &suffixSums, doubledD)
+		addSumQuad(suffixSums, rows[digit].selectBuckets(), &doubledCurveD[0])
+		addSumQuad(windowSums, suffixSums, &doubledCurveD[0])
+		rows[digit] = identityRow
 	}
+	rows[maxDigit] = identityRow
 	for lane := range sums {
-		sums[lane] = convertBucket(windowSums[lane])
-		for digit := 1; digit <= maxDigit; digit++ {
-			rows[digit][lane] = identityBucket
-		}
+		sums[lane] = convertFloatBucket(windowSums[lane])
 	}
-	rowPool.Put(rows)
+	quadTablePool.Put(rows)
 }
 
-func fillBucketQuads(rows []bucketRow, terms []term, bitOffset, width uint) {
+func fillBucketQuads(rows []quadRow, terms []term, bitOffset, width uint) {
 	var buckets bucketQuad
 	var digits [quadLaneCount]int
 	for index := range terms {
@@ -52,4 +77,19 @@ func fillBucketQuads(rows []bucketRow, terms []term, bitOffset, width uint) {
 		}
 		addAffineQuad(&buckets, &terms[index].point.halfSum[0], &digits)
 	}
+}
+
+func convertFloatBucket(bucket *floatBucket) pointSum {
+	// The limbs of the modulus make those of the bucket positive.
+	modulus := [limbCount]int64{limbMask - 18, limbMask, limbMask, limbMask, limbMask}
+	var limbs [4 * limbCount]uint64
+	for index, limb := range bucket {
+		limbs[index] = uint64(int64(limb) + modulus[index%limbCount])
+	}
+	sum := convertBucket(&limbs)
+	difference := sum.x
+	field.Sub(&sum.x, &sum.y, &difference)
+	field.Mul(&sum.x, &sum.x, &half)
+	field.Add(&sum.y, &sum.x, &difference)
+	return sum
 }

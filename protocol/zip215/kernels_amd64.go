@@ -44,9 +44,9 @@ func squareQuadPair(result *[5][8]uint64, operand *[5][8]uint64, count int)
 // addAffineQuad adds an affinePoint to each bucket, or subtracts it where the digit is negative.
 //
 //go:noescape
-func addAffineQuad(buckets *[4]*[20]uint64, point *byte, digits *[4]int)
+func addAffineQuad(buckets *[4]*[20]float64, point *byte, digits *[4]int)
 
 // addSumQuad adds each of others to its bucket.
 //
 //go:noescape
-func addSumQuad(buckets *[4]*[20]uint64, others *[4]*[20]uint64, doubledD *[5][8]uint64)
+func addSumQuad(buckets *[4]*[20]float64, others *[4]*[20]float64, doubledD *byte)

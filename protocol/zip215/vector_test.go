@@ -14,16 +14,14 @@ import (
 
 // kernelSet describes the kernels of one instruction set.
 type kernelSet struct {
-	arithmetic     *arithmetic
-	field          laneField
-	fillBuckets    func(rows []bucketRow, terms []term, bitOffset, width uint)
-	maxProductLimb uint64
+	arithmetic *arithmetic
+	field      laneField
 }
 
 func runForEachKernelSet(t *testing.T, check func(*testing.T, kernelSet)) {
 	for _, kernels := range []kernelSet{
-		{vectorArithmetic, laneField{}, fillBuckets, 267 << 52},
-		{avx2Arithmetic, laneField{avx2LaneCount: rootLaneCount}, fillBucketQuads, 1<<51 + 1<<44},
+		{vectorArithmetic, laneField{}},
+		{avx2Arithmetic, laneField{avx2LaneCount: rootLaneCount}},
 	} {
 		t.Run(string(kernels.arithmetic.implementation), func(t *testing.T) {
 			if !slices.Contains(listArithmetics(), kernels.arithmetic) {
@@ -103,10 +101,9 @@ func checkFieldKernels(t *testing.T, kernels kernelSet) {
 // The formulas are polynomials, so both arithmetics must also agree on coordinates outside
 // the curve. That allows limbs at their bounds, which no known point has.
 func TestBucketAdditionMatchesPortableAtTheLimbBounds(t *testing.T) {
-	runForEachKernelSet(t, checkBucketAddition)
-}
-
-func checkBucketAddition(t *testing.T, kernels kernelSet) {
+	if !hasIFMA {
+		t.Skip("the processor lacks the instructions")
+	}
 	joinBucket := func(limbs [4 * limbCount]uint64) pointSum {
 		sum := convertBucket(&limbs)
 		for index, coordinate := range []*field.Elt{&sum.x, &sum.y, &sum.z, &sum.t} {
@@ -118,24 +115,87 @@ func checkBucketAddition(t *testing.T, kernels kernelSet) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		const width = 2
-		added := term{point: affinePoint{halfSum: drawEdgeElement(t, "sum"), halfDifference: drawEdgeElement(t, "difference"), product: drawEdgeElement(t, "product")}}
-		added.setScalar(scalar{rapid.Uint64().Draw(t, "scalar")})
+		added := drawEdgeTerm(t)
 		var rows [1<<(width-1) + 1]bucketRow
 		for digit := range rows {
 			for lane := range laneCount {
-				copy(rows[digit][lane][:], generateEdgeWords(4*limbCount, kernels.maxProductLimb).Draw(t, "bucket"))
+				copy(rows[digit][lane][:], generateEdgeWords(4*limbCount, 267<<52).Draw(t, "bucket"))
 			}
 		}
 		original := rows
-		kernels.fillBuckets(rows[:], []term{added}, 0, width)
-		for lane := range uint(kernels.arithmetic.windowsPerPass) {
+		fillBuckets(rows[:], []term{added}, 0, width)
+		for lane := range uint(laneCount) {
 			digit := added.getDigit(lane*width, width)
 			expected := joinBucket(original[max(digit, -digit)][lane])
 			expected.addAffine(&added.point, digit < 0)
-			for _, coordinate := range []*field.Elt{&expected.x, &expected.y, &expected.z, &expected.t} {
-				field.Modp(coordinate)
+			require.Equal(t, reduceSum(expected), joinBucket(rows[max(digit, -digit)][lane]))
+		}
+	})
+}
+
+func drawEdgeTerm(t *rapid.T) term {
+	drawn := term{point: affinePoint{halfSum: drawEdgeElement(t, "sum"), halfDifference: drawEdgeElement(t, "difference"), product: drawEdgeElement(t, "product")}}
+	drawn.setScalar(scalar{rapid.Uint64().Draw(t, "scalar")})
+	return drawn
+}
+
+func reduceSum(sum pointSum) pointSum {
+	for _, coordinate := range []*field.Elt{&sum.x, &sum.y, &sum.z, &sum.t} {
+		field.Modp(coordinate)
+	}
+	return sum
+}
+
+const maxFloatLimb = 1<<50 + 1<<15
+
+// joinFloatBucket checks the bounds of the limbs, and the conversion against big integers.
+func joinFloatBucket(t *rapid.T, bucket floatBucket) pointSum {
+	var expected [4]*big.Int
+	for index := range expected {
+		expected[index] = new(big.Int)
+		for _, limb := range slices.Backward(bucket[index*limbCount:][:limbCount]) {
+			require.True(t, limb == math.Trunc(limb) && math.Abs(limb) <= maxFloatLimb, "limb is %f", limb)
+			expected[index].Add(expected[index].Lsh(expected[index], limbBits), big.NewInt(int64(limb)))
+		}
+	}
+	sum := reduceSum(convertFloatBucket(&bucket))
+	x, y := convertToInteger(sum.x), convertToInteger(sum.y)
+	for index, actual := range []*big.Int{new(big.Int).Sub(y, x), new(big.Int).Add(y, x), convertToInteger(sum.z), convertToInteger(sum.t)} {
+		require.Zero(t, actual.Mod(actual.Sub(actual, expected[index]), convertToInteger(field.P())).Sign())
+	}
+	return sum
+}
+
+// The largest products have limbs at either bound, and their halves tie where a limb is a power of two.
+func TestFloatAdditionsMatchPortableAtTheLimbBounds(t *testing.T) {
+	if !hasAVX2 {
+		t.Skip("the processor lacks the instructions")
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		const width = 2
+		var rows [1<<(width-1) + 1]quadRow
+		for digit := range rows {
+			for lane := range quadLaneCount {
+				bound := rapid.SampledFrom([]uint64{maxFloatLimb, 1 << 50, 1 << 25}).Draw(t, "bound")
+				sign := rapid.SampledFrom([]float64{-1, 1}).Draw(t, "sign")
+				for index, limb := range generateEdgeWords(4*limbCount, 2*bound).Draw(t, "bucket") {
+					rows[digit][lane][index] = sign * (float64(limb) - float64(bound))
+				}
 			}
-			require.Equal(t, expected, joinBucket(rows[max(digit, -digit)][lane]))
+		}
+		original, added := rows, drawEdgeTerm(t)
+		fillBucketQuads(rows[:], []term{added}, 0, width)
+		sums := original[1]
+		addSumQuad(sums.selectBuckets(), original[2].selectBuckets(), &doubledCurveD[0])
+		for lane := range uint(quadLaneCount) {
+			digit := added.getDigit(lane*width, width)
+			expected := joinFloatBucket(t, original[max(digit, -digit)][lane])
+			expected.addAffine(&added.point, digit < 0)
+			require.Equal(t, reduceSum(expected), joinFloatBucket(t, rows[max(digit, -digit)][lane]))
+
+			expected = joinFloatBucket(t, original[1][lane])
+			expected.addSum(new(joinFloatBucket(t, original[2][lane])))
+			require.Equal(t, reduceSum(expected), joinFloatBucket(t, sums[lane]))
 		}
 	})
 }
