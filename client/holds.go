@@ -134,9 +134,14 @@ func (c *Client) GetHold(ctx context.Context, payer protocol.Address, id string,
 	} else if !stored.Status.IsHold() {
 		return HoldState{}, fmt.Errorf("%w: payment ID %q of %s, at height %d", ErrNoHold, id, payer, answer.block.Header.Height)
 	}
-	state := HoldState{
-		Status: payment.FindHoldStatus(&stored, answer.block.Header.TimeMs), IsReleased: stored.Status != record.StatusReserved,
-		SettledAmount: stored.SettledAmount, ReturnedAmount: stored.ReturnedAmount, Reason: stored.Reason, RecordHeight: stored.Height, Block: answer.block,
+	return DecodeHoldState(payer, stored, answer.block)
+}
+
+// DecodeHoldState returns the hold of payer whose record was stored after block. With GetKeyStatuses, it reads many holds at once.
+func DecodeHoldState(payer protocol.Address, stored record.Record, block *protocol.CertifiedHeader) (state HoldState, err error) {
+	state = HoldState{
+		Status: payment.FindHoldStatus(&stored, block.Header.TimeMs), IsReleased: stored.Status != record.StatusReserved,
+		SettledAmount: stored.SettledAmount, ReturnedAmount: stored.ReturnedAmount, Reason: stored.Reason, RecordHeight: stored.Height, Block: block,
 	}
 	state.Hold, err = hold.DecodeContents(payer, stored.HoldContents)
 	return state, err

@@ -21,7 +21,9 @@ func main() {
 	}
 	formats := map[string]func(string, ...isotest.Payment) string{
 		"pain.001": isotest.FormatPayments, "pacs.008": isotest.FormatCreditTransfer,
-		"pacs.002": func(_ string, payments ...isotest.Payment) string { return isotest.FormatStatus("ACCP", "", payments...) },
+		"pacs.002": func(_ string, payments ...isotest.Payment) string {
+			return isotest.FormatStatus("ACCP", "", payments...)
+		},
 	}
 	if formats[*messageType] == nil {
 		log.Fatalf("-type is %q, expected pain.001, pacs.008 or pacs.002", *messageType)

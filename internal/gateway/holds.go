@@ -30,6 +30,9 @@ type HoldName struct {
 	PaymentID string           `json:"payment_id"`
 	// MessageDigest is optional. If the hold has another, the request is refused.
 	MessageDigest *protocol.Hash `json:"message_digest,omitzero"`
+
+	// terms is optional, and spares the read of the hold.
+	terms *hold.Hold
 }
 
 // SettleRequest pays a hold to its payee.
@@ -223,7 +226,9 @@ func (s *Service) endHold(ctx context.Context, operation string, name HoldName, 
 // findHoldTerms reads nothing for a hold that the feed has recently reported as reserved.
 func (s *Service) findHoldTerms(ctx context.Context, name HoldName) (terms hold.Hold, asset Asset, err error) {
 	terms, isCached := s.feed.findReservedHold(name.Payer, name.PaymentID)
-	if !isCached {
+	if name.terms != nil {
+		terms = *name.terms
+	} else if !isCached {
 		state, err := s.readHold(ctx, name.Payer, name.PaymentID)
 		if err != nil {
 			return terms, asset, err
@@ -277,8 +282,14 @@ func (s *Service) readHoldOutcome(ctx context.Context, payer protocol.Address, i
 	state, err := s.readHold(ctx, payer, id)
 	if err != nil {
 		return Outcome{}, err
-	} else if !s.hasParty(ctx, state.Hold) {
-		return Outcome{}, newNoHoldError(payer, id)
+	}
+	return s.convertHoldState(ctx, state)
+}
+
+// convertHoldState hides a hold to which the caller is no party.
+func (s *Service) convertHoldState(ctx context.Context, state client.HoldState) (Outcome, error) {
+	if !s.hasParty(ctx, state.Hold) {
+		return Outcome{}, newNoHoldError(state.Payer, state.ID)
 	}
 	asset, err := s.findAssetByID(ctx, state.Asset)
 	return newHoldOutcome(client.HoldResult{HoldState: state}, asset), err

@@ -3,10 +3,14 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
@@ -17,12 +21,18 @@ import (
 const DefaultHoldDuration = time.Hour
 
 const (
-	// maxMessageWindow bounds the transactions of one message that are in progress.
-	maxMessageWindow = 32768
+	// paymentWindow and interbankWindow bound the transactions of one message that are in progress. An interbank
+	// transaction may need a read of its own, and a node must answer all of those within the client's timeout.
+	paymentWindow   = 32768
+	interbankWindow = 8192
+	// progressInterval counts transactions.
+	progressInterval = 50_000
 	// maxStatusBatch bounds the memory of one read of statuses. More keys share more proofs.
-	maxStatusBatch     = 1 << 18
+	maxStatusBatch     = 1 << 17
 	overloadRetryDelay = time.Second
 )
+
+var errStalled = errors.New("the ledger did not answer")
 
 // MessageOptions say how ExecuteMessage treats a message.
 type MessageOptions struct {
@@ -43,6 +53,11 @@ type execution struct {
 	message *iso20022.Message
 	// assets has those currencies of the message that the ledger has.
 	assets map[string]Asset
+	// holds has the results of readHolds for the transactions in progress.
+	holds map[holdKey]*client.HoldState
+	// answeredAt is the time since startedAt at which the ledger last decided a transaction.
+	startedAt             time.Time
+	answeredAt, doneCount atomic.Int64
 }
 
 // ExecuteMessage sets the Outcome of each transaction of message, within Config.RequestTimeout of the
@@ -51,7 +66,7 @@ func (s *Service) ExecuteMessage(ctx context.Context, message *iso20022.Message,
 	if message.Type == iso20022.TypeInitiation && options.IsIncoming {
 		return NewError(CodeInvalidRequest, "a pain.001 is always an instruction to pay, so it cannot be an incoming message")
 	}
-	e := &execution{Service: s, MessageOptions: options, message: message}
+	e := &execution{Service: s, MessageOptions: options, message: message, startedAt: time.Now()}
 	_, err := runCall(ctx, s, func(ctx context.Context) (_ struct{}, err error) {
 		if err = s.requireRecords(ctx, "ISO 20022"); err == nil {
 			e.assets, err = s.findCurrencies(ctx, message)
@@ -61,21 +76,22 @@ func (s *Service) ExecuteMessage(ctx context.Context, message *iso20022.Message,
 	if err != nil {
 		return err
 	}
+	e.recordAnswer()
 	switch {
 	case message.Type == iso20022.TypeInitiation:
 		e.payInitiation(ctx)
 	case message.Type == iso20022.TypeCreditTransfer && options.IsIncoming:
-		e.runTransactions(ctx, message.Transactions, e.checkCreditTransfer)
+		e.runWithHolds(ctx, message.Transactions, e.checkCreditTransfer)
 	case message.Type == iso20022.TypeCreditTransfer:
-		e.submitValid(ctx, e.reserveCreditTransfer)
+		e.runWithHolds(ctx, e.separateDefective(ctx), e.reserveCreditTransfer)
 	case message.Type == iso20022.TypeReturn && options.IsIncoming:
 		e.runTransactions(ctx, message.Transactions, e.checkReturn)
 	case message.Type == iso20022.TypeReturn:
-		e.submitValid(ctx, e.payReturn)
+		e.runTransactions(ctx, e.separateDefective(ctx), e.payReturn)
 	case message.Type == iso20022.TypeStatusReport && !options.IsIncoming:
-		e.runTransactions(ctx, message.Transactions, e.applyStatus)
+		e.runWithHolds(ctx, message.Transactions, e.applyStatus)
 	default:
-		e.runTransactions(ctx, message.Transactions, e.reportStatus)
+		e.runWithHolds(ctx, message.Transactions, e.reportStatus)
 	}
 	return nil
 }
@@ -96,45 +112,54 @@ func (s *Service) findCurrencies(ctx context.Context, message *iso20022.Message)
 // transactionHandler returns the outcome of transaction. An error makes it pending, unless it shows that the transaction is invalid.
 type transactionHandler func(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error)
 
-// runTransactions runs handle concurrently. It repeats a call that met overload, and starts
-// no further call once Config.RequestTimeout has passed without any answer.
+func (e *execution) recordAnswer() { e.answeredAt.Store(int64(time.Since(e.startedAt))) }
+
+// isStalled reports whether the call has ended, or Config.RequestTimeout has passed without any answer.
+func (e *execution) isStalled(ctx context.Context) bool {
+	return ctx.Err() != nil || time.Since(e.startedAt)-time.Duration(e.answeredAt.Load()) > e.config.RequestTimeout
+}
+
+// runTransactions runs handle concurrently.
 func (e *execution) runTransactions(ctx context.Context, transactions []*iso20022.Transaction, handle transactionHandler) {
-	var nextIndex, doneCount, answeredAt atomic.Int64
-	startedAt, notSent := time.Now(), newPendingOutcome("", "it was not processed, because the ledger did not answer: send the message again")
-	isStalled := func() bool {
-		return ctx.Err() != nil || time.Since(startedAt)-time.Duration(answeredAt.Load()) > e.config.RequestTimeout
+	window := interbankWindow
+	if e.message.Type == iso20022.TypeInitiation {
+		window = paymentWindow
 	}
-	runTransaction := func(transaction *iso20022.Transaction) {
-		for transaction.Outcome = notSent; !isStalled(); {
-			outcome, err := handle(ctx, transaction)
-			if err == nil {
-				transaction.Outcome = outcome
-				answeredAt.Store(int64(time.Since(startedAt)))
-				return
-			}
-			failure := ConvertError(err)
-			transaction.Outcome = newPendingOutcome("", "%s; send the message again", failure.Message)
-			if failure.Code != CodeOverloaded {
-				return
-			}
-			select {
-			case <-time.After(overloadRetryDelay):
-			case <-ctx.Done():
-			}
-		}
-	}
+	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
-	for range min(len(transactions), maxMessageWindow) {
+	// One message leaves room for other requests.
+	for range min(len(transactions), window, max(1, e.config.MaxInFlight/2)) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(transactions)); index = nextIndex.Add(1) - 1 {
-				runTransaction(transactions[index])
-				if count := doneCount.Add(1); count%maxMessageWindow == 0 && e.ReportProgress != nil {
-					e.ReportProgress(int(count), len(transactions))
+				transactions[index].Outcome = e.runTransaction(ctx, transactions[index], handle)
+				if count := e.doneCount.Add(1); count%progressInterval == 0 && e.ReportProgress != nil {
+					e.ReportProgress(int(count), len(e.message.Transactions))
 				}
 			}
 		})
 	}
 	workers.Wait()
+}
+
+// runTransaction repeats handle while it meets overload, and does not call it once e is stalled.
+func (e *execution) runTransaction(ctx context.Context, transaction *iso20022.Transaction, handle transactionHandler) iso20022.Outcome {
+	pending := stalledOutcome
+	for !e.isStalled(ctx) {
+		outcome, err := handle(ctx, transaction)
+		if err == nil {
+			e.recordAnswer()
+			return outcome
+		}
+		failure := ConvertError(err)
+		if pending = newPendingOutcome("", "%s; send the message again", failure.Message); failure.Code != CodeOverloaded {
+			break
+		}
+		select {
+		case <-time.After(overloadRetryDelay):
+		case <-ctx.Done():
+		}
+	}
+	return pending
 }
 
 // getLedgerID returns the account that pays transaction, which may be nil, and the ID under which it does.
@@ -180,58 +205,88 @@ func (e *execution) findDefect(ctx context.Context, transaction *iso20022.Transa
 	}
 }
 
-// separateDefective returns the transactions that can be sent, and sets the outcome of the others. One whose ID is used
-// stays pending: an earlier message may have paid it, for example before a row was removed from the accounts file.
+// separateDefective returns the transactions that can be sent, and sets the outcome of the others.
 func (e *execution) separateDefective(ctx context.Context) (valid []*iso20022.Transaction) {
 	now, defectiveByAccount := time.Now(), map[protocol.Address][]*iso20022.Transaction{}
 	for _, transaction := range e.message.Transactions {
 		if transaction.Defect = e.findDefect(ctx, transaction, now); transaction.Defect == nil {
 			valid = append(valid, transaction)
-		} else if account, id := e.getLedgerID(transaction); account != nil && id != "" && e.HasAccount(ctx, account.Address) {
+		} else if account, id := e.getLedgerID(transaction); account != nil && id != "" {
 			defectiveByAccount[account.Address] = append(defectiveByAccount[account.Address], transaction)
 		} else {
 			transaction.Outcome = newRejectedOutcome(transaction.Defect)
 		}
 	}
 	for account, defective := range defectiveByAccount {
-		buildCancel := func(transaction *iso20022.Transaction) (protocol.Operation, error) {
-			_, id := e.getLedgerID(transaction)
-			return client.Payment{ID: id, From: account}.BuildCancel(0)
-		}
-		err := e.visitStatuses(ctx, account, defective, buildCancel, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
-			if transaction.Outcome = newRejectedOutcome(transaction.Defect); status != client.PaymentOpen && status != client.PaymentCanceled {
-				transaction.Outcome = newPendingOutcome(transaction.Defect.Code, "%s; an earlier message with this identifier has the status %s", transaction.Defect.Text, status)
-			}
-		})
-		if err != nil {
-			setOutcomes(defective, newReadFailureOutcome(err))
-		}
+		e.rejectUnlessUsed(ctx, account, defective)
 	}
 	return valid
 }
 
-func (e *execution) submitValid(ctx context.Context, submit transactionHandler) {
-	e.runTransactions(ctx, e.separateDefective(ctx), submit)
+// rejectUnlessUsed rejects those of defective whose IDs are unused. An earlier request may have
+// paid the others, for example with another key, or before a row was removed from the accounts file.
+func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Address, defective []*iso20022.Transaction) {
+	err := e.visitStatuses(ctx, account, defective, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
+		switch _, isComparable := e.buildTransfer(transaction); {
+		case status == client.PaymentOpen, status == client.PaymentCanceled:
+			transaction.Outcome = newRejectedOutcome(transaction.Defect)
+		case status == client.PaymentPaid && isComparable:
+			transaction.Outcome = paidEarlierOutcome
+		default:
+			transaction.Outcome = newPendingOutcome(transaction.Defect.Code, "%s; an earlier request has used its identifier", transaction.Defect.Text)
+		}
+	})
+	if err == nil {
+		return
+	}
+	// With a node token that excludes the account, no copy of this gateway can have paid from it.
+	isForeign, pending := connect.CodeOf(err) == connect.CodePermissionDenied && !e.HasAccount(ctx, account), newReadFailureOutcome(err)
+	for _, transaction := range defective {
+		if transaction.Outcome = pending; isForeign {
+			transaction.Outcome = newRejectedOutcome(transaction.Defect)
+		}
+	}
 }
 
-// visitStatuses reads the statuses of the operations of transactions, which belong to account.
-func (e *execution) visitStatuses(
-	ctx context.Context, account protocol.Address, transactions []*iso20022.Transaction,
-	buildOperation func(*iso20022.Transaction) (protocol.Operation, error), visit func(*iso20022.Transaction, client.PaymentStatus),
-) error {
-	for len(transactions) > 0 {
-		batch := transactions[:min(len(transactions), maxStatusBatch)]
-		err := e.ledger.VisitPayments(ctx, account, len(batch), func(index int) protocol.Operation {
-			operation, err := buildOperation(batch[index])
-			if err != nil {
-				panic(fmt.Sprintf("a transaction without a defect has an invalid operation: %v", err))
-			}
-			return operation
-		}, func(index int, resolution client.Resolution) { visit(batch[index], resolution.Status) })
+// buildTransfer returns the transfer of a pain.001 transaction, if its payee and its amount are valid.
+func (e *execution) buildTransfer(transaction *iso20022.Transaction) (_ protocol.Transfer, isValid bool) {
+	transfer, defect := e.convertMoney(transaction.Money)
+	if defect != nil || transaction.Payee == nil || e.message.Type != iso20022.TypeInitiation {
+		return transfer, false
+	}
+	transfer.To = transaction.Payee.Address
+	return transfer, true
+}
+
+// buildOperation returns the payment of transaction or, if it has no transfer, the cancel of its ID, whose status says nothing about the contents.
+func (e *execution) buildOperation(transaction *iso20022.Transaction) (operation protocol.Operation) {
+	account, id := e.getLedgerID(transaction)
+	p := client.Payment{ID: id, From: account.Address, Reference: transaction.SelectReference(), MessageDigest: transaction.Digest}
+	var err error
+	if transfer, isValid := e.buildTransfer(transaction); isValid {
+		p.Operation = transfer
+		operation, err = p.BuildOperation()
+	} else {
+		operation, err = p.BuildCancel(0)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("the reader has derived an invalid payment ID or reference: %v", err))
+	}
+	return operation
+}
+
+// visitStatuses reads the status of buildOperation for each of transactions, whose IDs belong to account.
+func (e *execution) visitStatuses(ctx context.Context, account protocol.Address, transactions []*iso20022.Transaction, visit func(*iso20022.Transaction, client.PaymentStatus)) error {
+	for batch := range slices.Chunk(transactions, maxStatusBatch) {
+		if e.isStalled(ctx) {
+			return errStalled
+		}
+		err := e.ledger.VisitPayments(ctx, account, len(batch), func(index int) protocol.Operation { return e.buildOperation(batch[index]) },
+			func(index int, resolution client.Resolution) { visit(batch[index], resolution.Status) })
 		if err != nil {
 			return err
 		}
-		transactions = transactions[len(batch):]
+		e.recordAnswer()
 	}
 	return nil
 }

@@ -89,7 +89,9 @@ func inheritFailure(transaction *iso20022.Transaction) bool {
 // selectDue returns the transactions of d to send, which get iso20022.StatusAccepted, and sets the
 // final outcome of the others. With an error, it returns those whose outcome it could not decide.
 func (e *execution) selectDue(ctx context.Context, d *debtor, contentKey, idKey protocol.IdempotencyKey) (due []*iso20022.Transaction, _ error) {
-	if mode, err := e.ledger.GetPaymentMode(ctx, d.address); err != nil {
+	if e.isStalled(ctx) {
+		return d.transactions, errStalled
+	} else if mode, err := e.ledger.GetPaymentMode(ctx, d.address); err != nil {
 		return d.transactions, err
 	} else if mode != client.PaymentModeRecords {
 		setOutcomes(d.transactions, newRejectedOutcome(iso20022.NewReason(iso20022.CodeForbidden, "account %s has not migrated: run `nerova account migrate`", d.address)))
@@ -97,17 +99,12 @@ func (e *execution) selectDue(ctx context.Context, d *debtor, contentKey, idKey 
 	} else if err := e.readDebtor(ctx, d, contentKey, idKey); err != nil {
 		return d.transactions, err
 	}
-	buildOperation := func(transaction *iso20022.Transaction) (protocol.Operation, error) {
-		transfer, _ := e.convertMoney(transaction.Money)
-		transfer.To = transaction.Payee.Address
-		return client.Payment{ID: transaction.PaymentID, From: d.address, Operation: transfer, Reference: transaction.SelectReference(), MessageDigest: transaction.Digest}.BuildOperation()
-	}
 	reusedID := newRejectedOutcome(iso20022.NewReason(iso20022.CodeDuplicateMessage,
 		"MsgId %q was used for other transactions, so this may be a changed copy of a paid one: if it is not, send it under a new MsgId", e.message.ID))
 	outcomes := map[client.PaymentStatus]iso20022.Outcome{
 		client.PaymentOpen: {Status: iso20022.StatusAccepted}, client.PaymentPaid: paidEarlierOutcome, client.PaymentConflict: conflictOutcome, client.PaymentCanceled: canceledOutcome,
 	}
-	err := e.visitStatuses(ctx, d.address, d.transactions, buildOperation, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
+	err := e.visitStatuses(ctx, d.address, d.transactions, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
 		outcome, isKnown := outcomes[status]
 		if !isKnown {
 			outcome = newPendingOutcome("", "the ledger's status of the payment ID is %s", status)
@@ -184,5 +181,8 @@ func (e *execution) closeMarker(ctx context.Context, transaction *iso20022.Trans
 	defer cancel()
 	account := transaction.Payer.Address
 	_, err := e.ledger.CancelKeyFor(ctx, account, keyed.Cancel{Key: key, Asset: e.assets[transaction.Currency].ID}, e.config.Accounts[account]...)
+	if err == nil {
+		e.recordAnswer()
+	}
 	return err
 }

@@ -22,12 +22,15 @@ func hasCode(err error, code Code) bool { return err != nil && ConvertError(err)
 // reserveCreditTransfer reserves a transaction of an outgoing pacs.008.
 func (e *execution) reserveCreditTransfer(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error) {
 	request := ReserveRequest{PaymentRequest: buildPaymentRequest(transaction), DurationMs: uint64(cmp.Or(e.HoldDuration, DefaultHoldDuration).Milliseconds())}
-	outcome, err := e.Reserve(ctx, request)
-	if err != nil || outcome.Status != StatusConflict {
-		return translateOutcome(outcome, err)
+	getHold := e.findHold
+	if e.holds[newHoldKey(request.From, request.PaymentID)] == nil {
+		if outcome, err := e.Reserve(ctx, request); err != nil || outcome.Status != StatusConflict {
+			return translateOutcome(outcome, err)
+		}
+		getHold = e.GetHold
 	}
 	// The duration is no part of the message, so a hold that differs only in that is this payment.
-	outcome, err = e.GetHold(ctx, request.From, request.PaymentID)
+	outcome, err := getHold(ctx, request.From, request.PaymentID)
 	if hasCode(err, CodeNotFound) || err == nil && e.compareHold(transaction, outcome.Hold) != nil {
 		return conflictOutcome, nil
 	}
@@ -76,7 +79,7 @@ func (e *execution) checkCreditTransfer(ctx context.Context, transaction *iso200
 	} else if payee := transaction.Payee; !e.HasAccount(ctx, payee.Address) {
 		return explainUnknown(iso20022.NewReason(iso20022.CodeCreditorAccount, "the payee %s is not an account of this gateway and token", payee.Identifier))
 	}
-	outcome, err := e.GetHold(ctx, transaction.Payer.Address, transaction.PaymentID)
+	outcome, err := e.findHold(ctx, transaction.Payer.Address, transaction.PaymentID)
 	if err == nil {
 		if difference := e.compareHold(transaction, outcome.Hold); difference != nil {
 			return newRejectedOutcome(difference), nil
@@ -88,10 +91,10 @@ func (e *execution) checkCreditTransfer(ctx context.Context, transaction *iso200
 // findPayment returns the payment that a transaction of a pacs.002 or pacs.028 names, and makes its payer that of transaction.
 func (e *execution) findPayment(ctx context.Context, transaction *iso20022.Transaction) (outcome Outcome, err error) {
 	for _, payer := range transaction.Original.Payers {
-		if e.HasAccount(ctx, payer.Address) {
+		if _, isRead := e.holds[newHoldKey(payer.Address, transaction.PaymentID)]; !isRead && e.HasAccount(ctx, payer.Address) {
 			outcome, err = e.GetStatus(ctx, StatusQuery{Identity: Identity{From: payer.Address, PaymentID: transaction.PaymentID}})
 		} else {
-			outcome, err = e.GetHold(ctx, payer.Address, transaction.PaymentID)
+			outcome, err = e.findHold(ctx, payer.Address, transaction.PaymentID)
 		}
 		if outcome.Status != StatusOpen && !hasCode(err, CodeNotFound) {
 			transaction.Payer = payer
@@ -142,6 +145,9 @@ func (e *execution) applyStatus(ctx context.Context, transaction *iso20022.Trans
 		return translateRead(outcome, err)
 	}
 	name := HoldName{Account: outcome.Hold.Payee, Payer: outcome.Payer, PaymentID: outcome.PaymentID}
+	if state := e.holds[newHoldKey(name.Payer, name.PaymentID)]; state != nil {
+		name.terms = &state.Hold
+	}
 	switch {
 	case status == iso20022.StatusRejected:
 		outcome, err = e.Reject(ctx, RejectRequest{HoldName: name, Reason: cmp.Or(transaction.Original.ReasonCode, iso20022.CodeNarrative)})

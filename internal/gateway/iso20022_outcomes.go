@@ -10,6 +10,7 @@ import (
 
 var (
 	paidEarlierOutcome = iso20022.Outcome{Status: iso20022.StatusSettled, Reason: iso20022.ReasonPaidEarlier}
+	stalledOutcome     = newPendingOutcome("", "it was not processed, because %v: send the message again", errStalled)
 	canceledOutcome    = newRejectedOutcome(iso20022.NewReason(iso20022.CodeCanceled,
 		"the payment has failed earlier or was canceled, so another attempt needs a new identifier"))
 	conflictOutcome = newRejectedOutcome(iso20022.NewReason(iso20022.CodeDuplicate,

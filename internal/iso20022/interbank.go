@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // transactionNames has the element of a transaction in each interbank message.
@@ -15,17 +16,21 @@ var transactionNames = map[MessageType]string{
 type interbankContext struct {
 	// instructing and instructed are the agents of the group header, and sender and receiver those of the application header.
 	instructing, instructed, sender, receiver []string
-	settlementDate, paymentType               *element
+	paymentType                               *element
+	// notBefore and day are the settlement date of the group header.
+	notBefore time.Time
+	day       string
 	// groups has the original groups by their MsgIds, and onlyGroup is empty if there are several.
 	groups    map[string]Original
 	onlyGroup Original
 }
 
 func (r *messageReader) readInterbankContext(header *element) interbankContext {
+	notBefore, day := r.readDate(r.findElement(header, "IntrBkSttlmDt"))
 	return interbankContext{
 		instructing: r.listAgents(r.findElement(header, "InstgAgt")), instructed: r.listAgents(r.findElement(header, "InstdAgt")),
 		sender: r.listAgents(r.findElement(r.applicationHeader, "Fr", "FIId")), receiver: r.listAgents(r.findElement(r.applicationHeader, "To", "FIId")),
-		settlementDate: r.findElement(header, "IntrBkSttlmDt"), paymentType: r.findElement(header, "PmtTpInf"), groups: map[string]Original{},
+		notBefore: notBefore, day: day, paymentType: r.findElement(header, "PmtTpInf"), groups: map[string]Original{},
 	}
 }
 
@@ -90,7 +95,9 @@ func (r *messageReader) readSettlement(source *element, amountName string, trans
 	if transaction.Money = r.readMoney(r.findElement(source, amountName)); transaction.Amount == "" {
 		r.failf(CodeInvalidAmount, "%s has no %s", source.name, amountName)
 	}
-	transaction.NotBefore, day = r.readDate(cmp.Or(r.findElement(source, "IntrBkSttlmDt"), r.interbank.settlementDate))
+	if transaction.NotBefore, day = r.readDate(r.findElement(source, "IntrBkSttlmDt")); day == "" {
+		transaction.NotBefore, day = r.interbank.notBefore, r.interbank.day
+	}
 	return day
 }
 

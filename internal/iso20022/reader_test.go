@@ -247,10 +247,10 @@ func FuzzReadMessage(f *testing.F) {
 		require.Equal(t, err != nil, len(message.Transactions) == 0)
 		for _, transaction := range message.Transactions {
 			transaction.Outcome.Reason = transaction.Defect
-			if transaction.Defect == nil {
+			if transaction.Defect == nil || transaction.PaymentID != "" {
 				details := record.Details{ID: transaction.PaymentID, Reference: transaction.SelectReference()}
 				require.NoError(t, details.Validate())
-				require.NotNil(t, transaction.Payer)
+				require.True(t, transaction.Payer != nil || transaction.Defect != nil)
 			}
 		}
 		require.Len(t, isotest.ListStatuses(t, formatReport(t, message)), len(message.Transactions))

@@ -44,18 +44,18 @@ type Period struct {
 
 // CheckSchema returns an error if s has a currency or an amount that ISO 20022 cannot express.
 func (s *Statement) CheckSchema() (err error) {
-	check := func(money Money) {
+	check := func(money Money, subject string) {
 		if err == nil && !money.fitsSchema() {
-			err = fmt.Errorf("ISO 20022 cannot express %s %s: it allows a code of three letters, 18 digits and 5 decimal places", money.Amount, money.Currency)
+			err = fmt.Errorf("ISO 20022 cannot express %s %s of %s: it allows a code of three letters, 18 digits and 5 decimal places", money.Amount, money.Currency, subject)
 		}
 	}
 	if p := s.Period; p != nil {
 		for _, amount := range []string{p.Opening, p.Closing, p.Credits, p.Debits} {
-			check(Money{amount, p.Currency})
+			check(Money{amount, p.Currency}, "the totals")
 		}
 	}
 	for index := range s.Entries {
-		check(s.Entries[index].Money)
+		check(s.Entries[index].Money, "the entry with the cursor "+s.Entries[index].ID)
 	}
 	return err
 }

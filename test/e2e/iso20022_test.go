@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -179,6 +180,7 @@ func TestISO20022(t *testing.T) {
 	p.runWithBanks("resent files", 14, checkResentFiles)
 	p.runWithBanks("files that must not pay", 16, checkFileRefusals)
 	p.runWithBanks("copies at once", 18, checkConcurrentCopies)
+	p.runWithBanks("holds that are read together", 20, checkBulkInterbankFlow)
 }
 
 func checkInterbankFlow(t *testing.T, banks *bankPair) {
@@ -238,6 +240,7 @@ func checkInterbankRefusals(t *testing.T, banks *bankPair) {
 	payer.requireStatuses("outgoing", strings.Replace(transfer, "Dt>2025", "Dt>2999", 1), "RJCT DT04")
 	payer.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-2", payment, payment, isotest.Payment{}, unfunded), "RJCT AM05", "RJCT AM05", "RJCT FF01", "RJCT AM04")
 	payer.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-1", payment, unfunded), "ACSP", "RJCT DS02")
+	payee.requireStatuses("outgoing", transfer, "PDNG AG01")
 	payer.requireStatuses("outgoing", strings.ReplaceAll(transfer, "10.00", "11.00"), "RJCT AM05")
 	payer.requireStatuses("outgoing", strings.Replace(transfer, "EUR", "XXX", 1), "PDNG AM03")
 	payee.requireStatuses("incoming", strings.ReplaceAll(transfer, "10.00", "11.00"), "RJCT AM09")
@@ -261,6 +264,30 @@ func checkInterbankRefusals(t *testing.T, banks *bankPair) {
 	}
 	banks.requireReceived(0)
 	require.Equal(t, "999000", banks.getUnits(banks.payerAddress, 0))
+}
+
+func checkBulkInterbankFlow(_ *testing.T, banks *bankPair) {
+	const groupSize = 20
+	payer, payee := banks.startGateway("payer", ""), banks.startGateway("payee", "")
+	payments := make([]isotest.Payment, 3*groupSize)
+	for index := range payments {
+		payments[index].TransactionID = fmt.Sprint("T-", index)
+	}
+	repeatEach := func(statuses ...string) (repeated []string) {
+		for _, status := range statuses {
+			repeated = append(repeated, slices.Repeat([]string{status}, groupSize)...)
+		}
+		return repeated
+	}
+	all := isotest.FormatCreditTransfer("M-2", payments...)
+	payer.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-1", payments[:2*groupSize]...), repeatEach("ACSP", "ACSP")...)
+	payee.requireStatuses("incoming", all, repeatEach("ACSP", "ACSP", "PDNG NOOR")...)
+	payee.requireStatuses("outgoing", isotest.FormatStatus("RJCT", "AC04", payments[:groupSize]...), repeatEach("RJCT AC04")...)
+	payee.requireStatuses("outgoing", isotest.FormatStatus("ACCP", "", payments...), repeatEach("RJCT AC04", "ACSC", "PDNG NOOR")...)
+	payer.requireStatuses("outgoing", isotest.FormatStatusRequest(payments...), repeatEach("RJCT AC04", "ACSC", "PDNG NOOR")...)
+	payer.requireStatuses("outgoing", all, repeatEach("RJCT AC04", "ACSC", "ACSP")...)
+	payer.requireStatuses("outgoing", strings.ReplaceAll(all, "Zoé", "Max"), repeatEach("RJCT AM05", "RJCT AM05", "RJCT AM05")...)
+	banks.requireReceived(groupSize * 10_00)
 }
 
 func checkResentFiles(t *testing.T, banks *bankPair) {
@@ -292,6 +319,7 @@ func checkFileRefusals(t *testing.T, banks *bankPair) {
 	require.Equal(t, expected, banks.payFile(1, mixed, ""))
 	expected[6] = "ACSC"
 	require.Equal(t, expected, banks.payFile(1, mixed, "--key "+banks.name+".payee"))
+	require.Equal(t, expected, banks.payFile(1, mixed, ""), "the second debtor has paid, although this run lacks its key")
 	require.Empty(t, banks.payFile(1, strings.Replace(isotest.FormatPayments("M-2", isotest.Payment{EndToEndID: "A"}), "<NbOfTxs>1", "<NbOfTxs>2", 1), ""))
 
 	large := isotest.FormatPayments("M-2", isotest.Payment{EndToEndID: "A"}, isotest.Payment{EndToEndID: "B", Amount: "9990.00"})
