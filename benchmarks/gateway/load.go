@@ -138,7 +138,7 @@ func (b *bank) runLoad(s *schedule, stages []string, send func(firstIndex int, r
 			}
 			requests = append(requests, gateway.PaymentRequest{
 				Identity: gateway.Identity{From: b.payers[index%len(b.payers)], PaymentID: s.prefix + strconv.Itoa(index)},
-				Contents: gateway.Contents{To: b.payees[index/7%len(b.payees)], Asset: "EUR", Amount: "0.01", Reference: "Invoice of January 2027"},
+				Contents: gateway.Contents{To: b.payees[index/7%len(b.payees)], Asset: "EUR", Amount: "1", Reference: "Invoice of January 2027"},
 			})
 		}
 		send(sentCount, requests)

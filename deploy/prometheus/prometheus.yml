@@ -7,6 +7,8 @@ rule_files:
   - alerts.yml
   # For a validator with a remote signer:
   # - signer_alerts.yml
+  # For a gateway:
+  # - gateway_alerts.yml
 
 scrape_configs:
   - job_name: nerova
@@ -21,3 +23,8 @@ scrape_configs:
   # - job_name: nerova-signer
   #   static_configs:
   #     - targets: ["127.0.0.1:7403"]
+  # For a gateway, with a token from: nerova gateway token create --scope monitor
+  # - job_name: nerova-gateway
+  #   static_configs:
+  #     - targets: ["127.0.0.1:7410"]
+  #   authorization: {credentials_file: /etc/prometheus/nerova-gateway.token}
