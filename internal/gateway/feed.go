@@ -24,8 +24,11 @@ const (
 const (
 	// maxCachedEvents take about 60 MB.
 	maxCachedEvents = 100_000
+	maxFeedReaders  = 1024
 	// feedIdleTimeout without a reader stops the download of blocks.
 	feedIdleTimeout = 2 * MaxEventWait
+	// maxCopyLead bounds the wait for the block of a cursor, beyond the current one.
+	maxCopyLead = 2 * time.Second
 	// historyPageTime ends a page of past blocks that has advanced, so that its reader can store the progress.
 	historyPageTime = 2 * time.Second
 )
@@ -190,6 +193,10 @@ func (s *Service) ReadEvents(ctx context.Context, query EventQuery) (EventPage, 
 	if err != nil {
 		return EventPage{}, err
 	}
+	if err := acquireSlot(&s.feedReaderCount, maxFeedReaders, "reads of events"); err != nil {
+		return EventPage{}, err
+	}
+	defer s.feedReaderCount.Add(-1)
 	head, err := runCall(ctx, s, func(ctx context.Context) (protocol.Header, error) { return s.waitForCursor(ctx, query.From) })
 	if err != nil {
 		return EventPage{}, err
@@ -244,8 +251,8 @@ func (s *Service) waitForCursor(ctx context.Context, cursor Cursor) (protocol.He
 	head, err := s.head.waitForHeader(ctx, func(protocol.Header) bool { return true })
 	if err == nil && cursor.Height > head.Height+1 {
 		if head, err = s.waitForCurrentBlock(ctx); err == nil && cursor.Height > head.Height+1 {
-			// Blocks are short, or the cursor is wrong.
-			graceContext, cancel := context.WithTimeout(ctx, historyPageTime)
+			// Another copy may be several short blocks ahead.
+			graceContext, cancel := context.WithTimeout(ctx, maxCopyLead)
 			defer cancel()
 			if head, err = s.head.waitForHeader(graceContext, func(head protocol.Header) bool { return cursor.Height <= head.Height+1 }); err != nil {
 				return head, NewError(CodeInvalidRequest, "cursor is at height %d, but the chain ends at height %d", cursor.Height, head.Height)

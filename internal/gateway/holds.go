@@ -122,7 +122,6 @@ func (s *Service) Reserve(ctx context.Context, request ReserveRequest) (Outcome,
 			return Outcome{}, err
 		}
 		asset := s.assets.Load().byID[r.Transfer.Asset]
-		p.Operation = nil // The cancel of a hold has no contents to compare.
 		return s.submitUntilFinal(ctx, p, signers, func() Outcome {
 			result, err := s.ledger.Reserve(ctx, r, signers...)
 			return convertHoldResult(result, err, asset)

@@ -105,7 +105,7 @@ func convertPaymentResult(result client.PaymentResult, err error) Outcome {
 	return outcome
 }
 
-// submitUntilFinal runs submit, which uses the ID of p, and never returns StatusOpen.
+// submitUntilFinal runs submit, which uses the ID and the transfer of p, and never returns StatusOpen.
 //
 // A failed transaction does not make "not paid" final: a copy of the gateway that was killed may have signed
 // another, which stays valid for minutes and succeeds once funds arrive. So the failure is reported only
@@ -121,10 +121,18 @@ func (s *Service) submitUntilFinal(ctx context.Context, p client.Payment, signer
 }
 
 func (s *Service) closeFailedID(ctx context.Context, p client.Payment, signers []protocol.Signer, failure Outcome, submit func() Outcome) Outcome {
+	// A refusal is only one node's claim, with which a faulty node must not end a valid payment.
+	isRefusal := failure.Reason == string(protocol.RefusalUnknownSender)
+	if isRefusal {
+		if balance, err := s.ledger.GetBalance(ctx, p.From, p.Operation.(protocol.Transfer).Asset); err != nil || balance.Exists {
+			failure.Status = StatusUnknown
+			return failure
+		}
+	}
 	result, err := s.ledger.CancelPayment(ctx, p, signers...)
 	if err == nil && result.Status == client.PaymentCanceled {
-		if failure.Reason == string(protocol.RefusalUnknownSender) {
-			failure.Reason = protocol.ResultInsufficientFunds.String() // The signers could cancel, so the account has never held the asset.
+		if isRefusal {
+			failure.Reason = protocol.ResultInsufficientFunds.String()
 		}
 		failure.Status, failure.Message = StatusFailed, "the payment ID is canceled, so another attempt needs a new one"
 		return failure.withBlock(result.Block, nil)

@@ -132,7 +132,6 @@ func (s *Service) Return(ctx context.Context, request ReturnRequest) (Outcome, e
 		} else if err != nil {
 			return Outcome{}, err
 		}
-		p.Operation = nil // The cancel of a return has no contents to compare.
 		return s.submitUntilFinal(ctx, p, signers, func() Outcome { return convertPaymentResult(s.ledger.ReturnPayment(ctx, r, signers...)) }), nil
 	})
 }

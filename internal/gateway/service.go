@@ -62,7 +62,7 @@ type Service struct {
 	assets     atomic.Pointer[assetTable]
 	assetReads singleflight.Group
 
-	callCount, historyReadCount atomic.Int64
+	callCount, historyReadCount, feedReaderCount atomic.Int64
 }
 
 // NewService starts to follow the chain in the background, until Close. It needs no reachable node.

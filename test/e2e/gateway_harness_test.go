@@ -124,7 +124,7 @@ func (g *gatewayProcess) readStatement(account protocol.Address, asset string, s
 	return statement
 }
 
-// summarizeEvents returns a line for each event, which names accounts by their indexes below 10.
+// summarizeEvents returns a line for each event, which names an account by its index, or by 10 if that is higher.
 func summarizeEvents(events []gateway.Event) (lines []string) {
 	for _, event := range events {
 		index := 0

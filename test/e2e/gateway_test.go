@@ -98,6 +98,8 @@ func TestGatewayReportsEachOutcomeAndItsEvents(t *testing.T) {
 		{first, `422 {"status":"failed".*canceled`, "/v1/payments", pay("b", "1")},
 		{first, `200 {"status":"failed"`, status("b"), nil},
 		{first, `202 {"status":"unknown".*unknown_sender`, "/v1/payments", newGatewayPayment("c", unfunded, payee, "EUR", "1")},
+		{second, `200 {"status":"paid"`, "/v1/payments", newGatewayPayment("funding", payee, unfunded, "USD", "1")},
+		{first, `422 {"status":"failed".*insufficient_funds`, "/v1/payments", newGatewayPayment("c", unfunded, payee, "EUR", "1")},
 		{first, `200 {"status":"reserved"`, "/v1/holds", reserve("d", "5").with("hash_lock", protocol.Hash(sha256.Sum256([]byte{7})))},
 		{first, `409 {"status":"conflict"`, "/v1/payments", pay("d", "5")},
 		{first, `409 {"status":"reserved"`, "/v1/cancels", jsonObject{"from": payer, "payment_id": "d"}},
@@ -121,10 +123,10 @@ func TestGatewayReportsEachOutcomeAndItsEvents(t *testing.T) {
 	first.requireAnswer(`200 .*"available":"9993.00","held":"0.00"`, fmt.Sprintf("/v1/balances?account=%s&min_height=%d", payer, last.Height), nil)
 	require.Equal(t, []string{
 		"1 debit transfer a 10.00", "1 attempt_failed reserve b 99999.00 insufficient_funds", "1 failed cancel b",
-		"1 hold_reserved reserve d", "1 debit settle d 4.00", "1 hold_settled settle d 07", "1 credit return r 6.00 MD06", "1 credit return t 1.00",
+		"10 credit transfer funding 1.00", "10 failed cancel c", "1 hold_reserved reserve d", "1 debit settle d 4.00", "1 hold_settled settle d 07", "1 credit return r 6.00 MD06", "1 credit return t 1.00",
 	}, summarizeEvents(first.readAllEvents(gateway.Cursor{Height: 1}, last.Height, 3)))
 	require.Equal(t, []string{
-		"2 credit transfer a 10.00", "2 hold_reserved reserve d", "2 credit settle d 4.00", "2 hold_settled settle d 07",
+		"2 credit transfer a 10.00", "2 debit transfer funding 1.00", "2 hold_reserved reserve d", "2 credit settle d 4.00", "2 hold_settled settle d 07",
 		"2 debit return r 6.00 MD06", "2 attempt_failed return s 6.00 return_exceeded", "2 failed cancel s", "2 debit return t 1.00",
 	}, summarizeEvents(second.readAllEvents(gateway.Cursor{Height: 1}, last.Height, 1)))
 }

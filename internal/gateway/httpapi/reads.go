@@ -85,9 +85,10 @@ func (p *parameters) parseTime(name string) time.Time {
 	text := strings.ReplaceAll(p.Get(name), " ", "+")
 	value, err := time.Parse(time.DateOnly, text)
 	if err != nil && p.Has(name) {
-		if value, err = time.Parse(time.RFC3339, text); err != nil {
-			p.recordError(name, errors.New(strconv.Quote(p.Get(name))+" is neither a date nor a time with a zone, such as 2027-01-31T09:30:00Z"))
-		}
+		value, err = time.Parse(time.RFC3339, text)
+	}
+	if p.Has(name) && (err != nil || value.Unix() < 0) {
+		p.recordError(name, errors.New(strconv.Quote(p.Get(name))+" is neither a date nor a time with a zone from 1970 on, such as 2027-01-31T09:30:00Z"))
 	}
 	return value
 }

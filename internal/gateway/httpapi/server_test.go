@@ -20,7 +20,9 @@ import (
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/record"
+	"nerova.example/ledger/protocol/trie"
 )
 
 const testToken = "test-token"
@@ -185,6 +187,7 @@ func TestBadInputGetsItsCauseAndSubmitsNothing(t *testing.T) {
 		{"/v1/statement?account=$OWN&asset=EUR&since=2020-01-01T10:00:00", "", "400 .*with a zone"},
 		{"/v1/statement?account=$OWN&asset=EUR&since=2020-01-01&until=2999-01-01", "", "400 .*has not ended"},
 		{"/v1/statement?account=$OWN&asset=EUR&since=2020-01-02&until=2020-01-01", "", "400 .*after since"},
+		{"/v1/statement?account=$OWN&asset=EUR&since=0000-01-01T00:00:00%2B01:00", "", "400 .*from 1970"},
 		{"/v1/batch", "", "405 .*POST"},
 		{"/v2", "", "400 .*no path"},
 	} {
@@ -250,6 +253,17 @@ func TestFailureIsReportedOnlyAfterItsIDIsCanceled(t *testing.T) {
 		require.Empty(t, answer)
 		g.network.CommitBlock(apitest.BlockOptions{ResultCode: cancelResult})
 		require.Regexp(t, expected, <-answer)
+	}
+}
+
+func TestUnprovenRefusalCancelsNoID(t *testing.T) {
+	g := startGateway(t, gateway.Config{})
+	balance := trie.Entry{Key: protocol.ComputeBalanceKey(ownAccount, 0), Value: codec.Encode(protocol.NewAmount(1000))}
+	g.network.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{balance}})
+	g.node.SetBehavior(apitest.Behavior{Refusal: protocol.NewRefusal(protocol.RefusalUnknownSender, "a false claim")})
+	require.Regexp(t, `^202 {"status":"unknown".*"reason":"unknown_sender"`, g.call("/v1/payments", validPayment))
+	for _, transaction := range g.node.ListReceived() {
+		require.Equal(t, protocol.KindTransfer, transaction.Format().Kind)
 	}
 }
 
