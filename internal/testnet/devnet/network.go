@@ -224,6 +224,7 @@ func (n *Network) startProxies(ctx context.Context, background *sync.WaitGroup) 
 		proxy := &partition.Proxy{
 			Table: n.partitions, ValidatorIndex: validator.index,
 			BackendAddress: location.formatBackendAddress(), DialerIndexes: dialerIndexes,
+			Delay: time.Duration(n.manifest.Scenario.LinkDelayMs) * time.Millisecond,
 		}
 		background.Go(func() { proxy.Serve(ctx, listener) })
 	}

@@ -35,6 +35,8 @@ type Proxy struct {
 	// DialerIndexes maps a TLS server name to the validator that sends it. Other
 	// dialers, such as followers, are never partitioned.
 	DialerIndexes map[string]int
+	// Delay is added in each direction between two validators, except to the ClientHello.
+	Delay time.Duration
 }
 
 // Serve forwards connections until ctx ends, then closes them and listener.
@@ -90,12 +92,16 @@ func (p *Proxy) forwardConnection(ctx context.Context, inbound net.Conn) {
 		return
 	}
 
+	delay := p.Delay
+	if dialerIndex == p.ValidatorIndex {
+		delay = 0
+	}
 	var group sync.WaitGroup
 	group.Go(func() {
 		abandonmentWatcher.Wait()
-		copyStream(backend, afterHello, func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) })
+		copyStream(backend, newDelayedReader(ctx, afterHello, delay), func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) })
 	})
-	copyStream(inbound, backend, func() error { return p.Table.waitUntilConnected(ctx, p.ValidatorIndex, dialerIndex) })
+	copyStream(inbound, newDelayedReader(ctx, backend, delay), func() error { return p.Table.waitUntilConnected(ctx, p.ValidatorIndex, dialerIndex) })
 	group.Wait()
 }
 

@@ -62,6 +62,8 @@ type Scenario struct {
 	BlockIntervalMs uint64 `json:"block_interval_ms"`
 	// PaymentRetentionMs, unless it is 0, replaces the default. It needs an InitialRelease of 6 or later.
 	PaymentRetentionMs uint64 `json:"payment_retention_ms,omitempty"`
+	// LinkDelayMs is added to the traffic between any two validators, in each direction.
+	LinkDelayMs int64 `json:"link_delay_ms,omitempty"`
 	// Regions, unless empty, puts validator i into region Regions[i % len(Regions)], in place of that of its machine.
 	Regions      []string     `json:"regions,omitempty"`
 	RegionPolicy RegionPolicy `json:"region_policy,omitempty"`
@@ -177,7 +179,7 @@ func (s *Scenario) GetOperator(validatorIndex int) int { return validatorIndex %
 
 // NeedsProxies reports whether peer traffic must pass through proxies.
 func (s *Scenario) NeedsProxies() bool {
-	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == Partition || event.Action == CutLinks })
+	return s.LinkDelayMs > 0 || slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == Partition || event.Action == CutLinks })
 }
 
 // GetEndMs returns the time of the last event.

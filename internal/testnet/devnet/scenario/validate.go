@@ -13,6 +13,8 @@ import (
 // maxEventTimeMs is 30 days.
 const maxEventTimeMs = 30 * 24 * 60 * 60 * 1000
 
+const maxLinkDelayMs = 1000
+
 // Validate returns an error that names the first invalid field. The genesis
 // parameters are validated by the rules, when genesis is built.
 func (s *Scenario) Validate() error {
@@ -20,6 +22,7 @@ func (s *Scenario) Validate() error {
 		checkRange("validators", s.Validators, 1, protocol.MaxValidators),
 		checkRange("operators", s.Operators, 1, s.Validators),
 		checkRange("initial_release", s.InitialRelease, 1, LatestRelease),
+		checkRange("link_delay_ms", s.LinkDelayMs, 0, maxLinkDelayMs),
 		s.validatePower(),
 		s.validateRegions(),
 	); err != nil {
