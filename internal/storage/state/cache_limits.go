@@ -13,6 +13,9 @@ const (
 
 	// smallStateCacheSize holds the leaves of about 10 million balances.
 	smallStateCacheSize = 1 << 30
+	// Up to largeStateSize the leaf cache grows with the state, within the inverse of maxGrownCacheShare of the
+	// budget. Each payment record goes to a random leaf, and a miss hashes that whole leaf again.
+	maxGrownCacheShare = 3
 	// largeStateCacheSize holds the leaves of a few blocks, from their prefetch to
 	// their commit, and the popular ones. More would add few hits.
 	largeStateCacheSize = 512 << 20
@@ -50,10 +53,13 @@ func (s *Store) setCacheLimits() { s.setCacheLimitsWithin(memorybudget.ComputeCa
 func (s *Store) setCacheLimitsWithin(budgetSize int64) {
 	liveSize := s.liveSize.Load()
 	leafSize, branchSize := int64(smallStateCacheSize), savepointPageCount/2*pageSize+liveSize/livePagesPerBranch
-	if s.options.isImporting {
+	switch {
+	case s.options.isImporting:
 		leafSize, branchSize = importCacheSize, importCacheSize
-	} else if liveSize > largeStateSize {
+	case liveSize > largeStateSize:
 		leafSize = largeStateCacheSize
+	default:
+		leafSize = max(leafSize, min(liveSize*5/4, budgetSize/maxGrownCacheShare))
 	}
 	availableSize := budgetSize / int64(pageSize+s.pages.branches.maxHashesSize+frameHeaderSize) * pageSize
 	if fraction := float64(availableSize) / float64(leafSize+branchSize); fraction < 1 {

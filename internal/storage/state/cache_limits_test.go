@@ -21,3 +21,14 @@ func TestCachesFitASmallMemoryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLeafCacheGrowsWithASmallStateOnlyInAmpleMemory(t *testing.T) {
+	store := openTestStore(t, importModel(t, model{}), Options{})
+	for _, test := range []struct{ liveMiB, budgetMiB, expectedMiB int64 }{
+		{700, 7000, 1024}, {1600, 7000, 2000}, {1600, 4500, 1500}, {1600, 2000, 1024}, {3000, 30_000, 512},
+	} {
+		store.liveSize.Store(test.liveMiB << 20)
+		store.setCacheLimitsWithin(test.budgetMiB << 20)
+		require.Equal(t, test.expectedMiB<<20/pageSize, store.pages.leaves.getMaxCount(), "%+v", test)
+	}
+}
