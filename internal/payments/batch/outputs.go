@@ -71,7 +71,7 @@ func (b *Batch) writeReceipts(ctx context.Context) error {
 		return err
 	}
 	return b.replaceOwnFile(b.options.Paths.Receipts, "receipts.sha256", func(output io.Writer) error {
-		return client.WriteReceiptFile(output, proof, b.journal.readReceipts())
+		return client.WriteReceiptFile(output, proof, readAhead(b.journal.readReceipts(), 1))
 	})
 }
 

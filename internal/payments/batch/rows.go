@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"slices"
-	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
@@ -74,7 +72,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 	var parts [][]Row
 	rowCount := 0
 	var invalid errorList
-	for parsed, err := range readAhead(csvfile.ReadPayments(input, format)) {
+	for parsed, err := range readAhead(csvfile.ReadPayments(input, format), rowPartSize) {
 		row := Row{paymentName: paymentName{parsed.ID, parsed.CreatedMs}, line: parsed.Line, instruction: instruction{
 			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
 		}}
@@ -100,40 +98,22 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 	} else if rowCount == 0 {
 		return nil, errors.New("file has no row below its header")
 	}
-	return slices.Concat(parts...), nil
+	return joinParts(parts, rowCount), nil
 }
 
 // rowPartSize is the number of rows that are passed on or allocated together.
 const rowPartSize = 1024
 
-// readAhead parses rows on another goroutine, which has ended when the iteration returns.
-func readAhead(rows iter.Seq2[csvfile.Row, error]) iter.Seq2[csvfile.Row, error] {
-	type parsedRow struct {
-		row csvfile.Row
-		err error
-	}
-	return func(yield func(csvfile.Row, error) bool) {
-		parts := make(chan []parsedRow, 4)
-		var isStopped atomic.Bool
-		go func() {
-			defer close(parts)
-			var part []parsedRow
-			for row, err := range rows {
-				if part = append(part, parsedRow{row, err}); isStopped.Load() {
-					return
-				} else if len(part) == rowPartSize {
-					parts <- part
-					part = make([]parsedRow, 0, rowPartSize)
-				}
-			}
-			parts <- part
-		}()
-		for part := range parts {
-			for index := 0; index < len(part) && !isStopped.Load(); index++ {
-				isStopped.Store(!yield(part[index].row, part[index].err))
-			}
+// joinParts copies on all cores, because the first write to each page of the result takes most of the time.
+func joinParts(parts [][]Row, rowCount int) []Row {
+	rows := make([]Row, rowCount)
+	_ = parallel.ForEachRange(len(parts), 1, func(start, end int) error {
+		for index := start; index < end; index++ {
+			copy(rows[index*rowPartSize:], parts[index])
 		}
-	}
+		return nil
+	})
+	return rows
 }
 
 // newIDParser returns a function that gives each row the key of its ID, which must be new.
