@@ -23,8 +23,8 @@ func runLoadedFleet(t *seededTest, options FleetOptions) FleetResult {
 	options.BlockInterval, options.OutageDuration, options.LoadDuration = time.Second, 20*time.Second, 20*time.Second
 	result := RunFleet(options)
 	require.Nil(t, result.Violation)
-	t.Logf("%.0f tx/s, p99 %s, gap %s, %d failed rounds, %.0f bytes and %.2f executions for each transfer",
-		result.Goodput, result.FaultP99, result.MaxBlockGap, result.FaultRoundCount, result.BytesPerTransfer, result.ExecutionsPerTransfer)
+	t.Logf("%.0f tx/s, p99 %s, accepted p99 %s, gap %s, %d failed rounds, %.0f bytes and %.2f executions for each transfer",
+		result.Goodput, result.FaultP99, result.AcceptedP99, result.MaxBlockGap, result.FaultRoundCount, result.BytesPerTransfer, result.ExecutionsPerTransfer)
 	return result
 }
 
