@@ -29,6 +29,8 @@ type heldBatch struct {
 	arrivedAt               time.Duration
 	// awaitedRelays is set at the owner, and holds the relays that have not acknowledged the batch.
 	awaitedRelays []protocol.PublicKey
+	// storedAt is the count of commits at which the batch entered its lane.
+	storedAt uint64
 	// expiresAt is the count of commits at which the batch is dropped, or zero while it may be proposed.
 	expiresAt uint64
 }

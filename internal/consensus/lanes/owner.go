@@ -113,7 +113,7 @@ func (o *owner) publishBatch(now time.Duration, batch wire.Batch) effect.List {
 		o.store.closeLanes(o.lane.ownership, "duplicate_key")
 		return nil
 	}
-	held.isVerified = true
+	held.isVerified, held.storedAt = true, o.store.commitCount
 	// Only the relays that get the batch from the owner acknowledge it.
 	for _, recipient := range layout.listRecipients(&batch.BatchHeader, batch.Lane.Owner) {
 		held.awaitedRelays = append(held.awaitedRelays, layout.getKey(recipient))

@@ -81,6 +81,7 @@ func (p *Plane) appendBatch(now time.Duration, target *lane, held *heldBatch) (e
 	if !held.wasRequested {
 		effects = p.store.relayBatch(target.ownership.layout, held, sendqueue.PriorityRelay)
 	}
+	held.storedAt = p.store.commitCount
 	target.appendBatch(held)
 	effects.Add(p.origin.recordEchoes(now, target, held)...)
 	p.verifier.addBatch(target.ownership, held)

@@ -9,8 +9,13 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// maxSelectedLanes leaves room in wire.MaxRanges for several prefixes of a block.
-const maxSelectedLanes = wire.MaxRanges / 4
+const (
+	// maxSelectedLanes leaves room in wire.MaxRanges for several prefixes of a block.
+	maxSelectedLanes = wire.MaxRanges / 4
+	// A lane's share of a full block doubles with each commit that its next batch has missed, up to maxAgeDoublings times. The lanes
+	// of an earlier term so drain first. A flood gains nothing lasting, because the batches that it displaces reach the same age.
+	maxAgeDoublings = 3
+)
 
 // SelectionLimits restricts a proposal.
 type SelectionLimits struct {
@@ -80,7 +85,7 @@ func startRange(held *lane, earlier wire.Ranges) wire.Range {
 	return start
 }
 
-// selectRanges takes a batch from the lane that has supplied the least, until none is left or the block is full. It takes little
+// selectRanges takes a batch from the lane that has supplied the least for its age, until none is left or the block is full. It takes little
 // that this node has yet to verify, so that a proposer with a backlog closes its block in time.
 func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize int) (ranges wire.Ranges, units int) {
 	lanes, earlier := s.listProposable(), slices.Concat(limits.Parent, limits.Prefix)
@@ -113,11 +118,16 @@ func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize 
 			continue
 		}
 		named.Sequence, named.Count, named.Tip = next.Sequence, named.Count+1, next.hash
-		if units, freeSize, laneUnits[index] = units+next.units, freeSize-next.size, laneUnits[index]+next.units; !next.isVerified {
+		if units, freeSize, laneUnits[index] = units+next.units, freeSize-next.size, laneUnits[index]+s.computeCharge(next); !next.isVerified {
 			laneUnverifiedUnits[index] += next.units
 		}
 	}
 	return slices.DeleteFunc(ranges, func(named wire.Range) bool { return named.Count == 0 }), units
+}
+
+// computeCharge returns how much of its lane's share held uses up.
+func (s *selector) computeCharge(held *heldBatch) int {
+	return held.units << (maxAgeDoublings - min(s.store.commitCount-held.storedAt, maxAgeDoublings))
 }
 
 // listOverdue returns the valid batches that this node could have proposed since heldSince.
