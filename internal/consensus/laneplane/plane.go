@@ -261,6 +261,9 @@ func (p *Plane) GetStatus() dissemination.Status {
 	if p.core != nil {
 		core := p.core.GetStatus()
 		status.DeliveryTimeout, status.IsCensored = core.RepairDelay+2*p.current.pullTime, p.current.isCensored
+		if closing := p.current.closing; closing != nil {
+			status.MaxBlockUnits += closing.excessUnits
+		}
 		status.ArrivedAt, status.HasWaitingTransactions = core.ArrivedAt, core.HasUnsettled || p.config.Pool.Len() > 0
 	}
 	return status

@@ -20,6 +20,8 @@ const (
 type closingBlock struct {
 	ranges wire.Ranges
 	timeMs uint64
+	// excessUnits is what repeated ranges add beyond the block limit.
+	excessUnits int
 }
 
 // PrepareNextBlock implements dissemination.DataPlane.
@@ -44,8 +46,15 @@ func (p *Plane) CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effec
 		if p.State.Round() == 0 {
 			limits.Prefix = p.findOwnPrefix(now, state, p.Parent.Hash, &effects)
 		}
-		ranges, _ := p.core.SelectRanges(limits)
+		// After a second failure, the validators may have failed to execute those ranges.
+		if p.State.Round() == 1 && len(limits.Prefix) == 0 && state.executed.parentHash == p.Parent.Hash {
+			limits.Executed = state.executed.ranges
+		}
+		ranges, units := p.core.SelectRanges(limits)
 		state.closing = &closingBlock{ranges: ranges, timeMs: wallTimeMs}
+		if len(limits.Executed) > 0 {
+			state.closing.excessUnits = max(0, units-limits.MaxUnits)
+		}
 	}
 	effects.Add(p.core.RequireRanges(now, p.getOwnSource(), state.closing.ranges)...)
 	if payload, isVerified := p.FindPayload(wire.Contents{Ranges: state.closing.ranges}, true); isVerified {

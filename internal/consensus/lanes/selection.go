@@ -21,7 +21,10 @@ const (
 type SelectionLimits struct {
 	// Parent holds the ranges of an uncommitted parent block, and Prefix those with which the proposal must begin.
 	Parent, Prefix wire.Ranges
-	// MaxUnits includes the prefix.
+	// Executed holds ranges that the validators have executed for a failed round. The
+	// proposal repeats what it can of them in place of a Prefix, so that this work is not lost.
+	Executed wire.Ranges
+	// MaxUnits includes the prefix, but not the repeated ranges, which need no execution.
 	MaxUnits int
 	// Validators are those of the proposal's height.
 	Validators *protocol.ValidatorSet
@@ -85,44 +88,92 @@ func startRange(held *lane, earlier wire.Ranges) wire.Range {
 	return start
 }
 
-// selectRanges takes a batch from the lane that has supplied the least for its age, until none is left or the block is full. It takes little
-// that this node has yet to verify, so that a proposer with a backlog closes its block in time.
-func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize int) (ranges wire.Ranges, units int) {
-	lanes, earlier := s.listProposable(), slices.Concat(limits.Parent, limits.Prefix)
-	ranges, lastSequences := make(wire.Ranges, len(lanes)), make([]uint32, len(lanes))
-	for index, held := range lanes {
-		ranges[index], lastSequences[index] = startRange(held, earlier), held.contiguous
+// laneChoice is what a selection has taken from one lane.
+type laneChoice struct {
+	*lane
+	// taken follows the earlier ranges, and may grow up to lastSequence.
+	taken        wire.Range
+	lastSequence uint32
+	// charge is the sum of computeCharge.
+	charge, unverifiedUnits int
+}
+
+func (s *selector) listChoices(limits SelectionLimits) (choices []laneChoice) {
+	earlier := slices.Concat(limits.Parent, limits.Prefix)
+	for _, held := range s.listProposable() {
+		choice := laneChoice{lane: held, taken: startRange(held, earlier), lastSequence: held.contiguous}
 		if owned := held.ownership; (limits.RequiresReports || owned.isWithheld() || s.isSuspect(owned.getKey())) && owned.getKey() != s.store.self {
-			lastSequences[index] = min(held.contiguous, s.findMajorityTip(held, limits.Validators))
+			choice.lastSequence = min(held.contiguous, s.findMajorityTip(held, limits.Validators))
 		}
+		choices = append(choices, choice)
 	}
-	freeUnits, freeSize := min(limits.MaxUnits, protocol.MaxBlockTransactions)-prefixUnits, protocol.MaxPayloadSize-prefixSize
-	laneUnverifiedUnits, maxUnverifiedUnits := make([]int, len(lanes)), int(2*s.store.window.rate*taskPeriod.Seconds())/max(1, len(lanes))
-	for laneUnits := make([]int, len(lanes)); ; {
-		index := -1
-		for candidate := range lanes {
-			if ranges[candidate].Sequence < lastSequences[candidate] && (index < 0 || laneUnits[candidate] < laneUnits[index]) {
-				index = candidate
-			}
-		}
+	return choices
+}
+
+// repeatRanges takes the leading ranges of executed that this node could have selected itself, within maxUnits and maxSize.
+// Their proposer may be faulty, so each must continue its lane without a gap, and counts against that lane's share.
+func (s *selector) repeatRanges(choices []laneChoice, executed wire.Ranges, maxUnits, maxSize int) (repeated wire.Ranges, units, size int) {
+	for _, named := range executed[:min(len(executed), wire.MaxRanges-maxSelectedLanes)] {
+		index := slices.IndexFunc(choices, func(choice laneChoice) bool { return choice.id == named.Lane })
 		if index < 0 {
 			break
 		}
-		held, named := lanes[index], &ranges[index]
-		next := held.bySequence[named.Sequence+1]
-		assertInvariant(next != nil, "lane %v lacks batch %d, below its contiguous tip %d", held.id, named.Sequence+1, held.contiguous)
+		choice, addedUnits, addedSize, charge := &choices[index], 0, 0, 0
+		if named.Sequence != choice.taken.Sequence+uint32(named.Count) || named.Sequence > choice.lastSequence || choice.bySequence[named.Sequence].hash != named.Tip {
+			break
+		}
+		for sequence := choice.taken.Sequence + 1; sequence <= named.Sequence; sequence++ {
+			batch := choice.bySequence[sequence]
+			addedUnits, addedSize, charge = addedUnits+batch.units, addedSize+batch.size, charge+s.computeCharge(batch)
+		}
+		if units+addedUnits > maxUnits || size+addedSize > maxSize {
+			break
+		}
+		choice.taken.Sequence, choice.charge = named.Sequence, choice.charge+charge
+		repeated, units, size = append(repeated, named), units+addedUnits, size+addedSize
+	}
+	return repeated, units, size
+}
+
+// selectRanges takes a batch from the lane that has supplied the least for its age, until none is left or the block
+// is full. It takes little that this node has yet to verify, so that a proposer with a backlog closes its block in time.
+func (s *selector) selectRanges(limits SelectionLimits, prefixUnits, prefixSize int) (ranges wire.Ranges, units int) {
+	assertInvariant(len(limits.Prefix) == 0 || len(limits.Executed) == 0, "limits has both a prefix and executed ranges")
+	choices := s.listChoices(limits)
+	// A quarter of the largest block is left to the lanes that the failed proposer has omitted.
+	ranges, units, size := s.repeatRanges(choices, limits.Executed, min(s.store.window.blockLimit, protocol.MaxBlockTransactions*3/4), protocol.MaxPayloadSize*3/4)
+	freeUnits, freeSize := min(limits.MaxUnits+units, protocol.MaxBlockTransactions)-prefixUnits, protocol.MaxPayloadSize-prefixSize
+	maxUnverifiedUnits := int(2*s.store.window.rate*taskPeriod.Seconds()) / max(1, len(choices))
+	for {
+		var choice *laneChoice
+		for index := range choices {
+			if candidate := &choices[index]; candidate.taken.Sequence < candidate.lastSequence && (choice == nil || candidate.charge < choice.charge) {
+				choice = candidate
+			}
+		}
+		if choice == nil {
+			break
+		}
+		next := choice.bySequence[choice.taken.Sequence+1]
+		assertInvariant(next != nil, "lane %v lacks batch %d, below its contiguous tip %d", choice.id, choice.taken.Sequence+1, choice.contiguous)
 		// The first batch of a block may exceed MaxUnits, so that no lane is blocked by a large one.
 		isFirst := prefixUnits+units == 0
-		if (units+next.units > freeUnits && !isFirst) || next.size > freeSize || (!next.isVerified && laneUnverifiedUnits[index] >= maxUnverifiedUnits) {
-			lastSequences[index] = named.Sequence
+		if (units+next.units > freeUnits && !isFirst) || size+next.size > freeSize || (!next.isVerified && choice.unverifiedUnits >= maxUnverifiedUnits) {
+			choice.lastSequence = choice.taken.Sequence
 			continue
 		}
-		named.Sequence, named.Count, named.Tip = next.Sequence, named.Count+1, next.hash
-		if units, freeSize, laneUnits[index] = units+next.units, freeSize-next.size, laneUnits[index]+s.computeCharge(next); !next.isVerified {
-			laneUnverifiedUnits[index] += next.units
+		choice.taken.Sequence, choice.taken.Count, choice.taken.Tip = next.Sequence, choice.taken.Count+1, next.hash
+		units, size, choice.charge = units+next.units, size+next.size, choice.charge+s.computeCharge(next)
+		if !next.isVerified {
+			choice.unverifiedUnits += next.units
 		}
 	}
-	return slices.DeleteFunc(ranges, func(named wire.Range) bool { return named.Count == 0 }), units
+	for _, choice := range choices {
+		if choice.taken.Count > 0 {
+			ranges = append(ranges, choice.taken)
+		}
+	}
+	return ranges, units
 }
 
 // computeCharge returns how much of its lane's share held uses up.
