@@ -39,6 +39,7 @@ func (p *Plane) AdvanceSending(now time.Duration, conditions dissemination.Sendi
 		effects = append(p.flushPool(now, deadline-hopMargin), p.reportTips(now, conditions)...)
 	}
 	p.core.SuspendRepairs(now, conditions.IsDownloading)
+	p.core.SuspendVerification(now, conditions.IsDownloading)
 	return append(effects, p.core.Advance(now)...)
 }
 

@@ -71,3 +71,19 @@ func TestOlderBatchesGetALargerShareOfAFullBlock(t *testing.T) {
 	}
 	require.Equal(t, map[uint16]uint16{0: 4, 4: 2}, counts)
 }
+
+func TestDownloadingNodeVerifiesOnlyWhatAProposalNames(t *testing.T) {
+	n := newRegionalNetwork(t)
+	downloader := n.planes[6]
+	downloader.SuspendVerification(n.now, true)
+	fillLanes(n, 2, 0)
+	require.Empty(t, downloader.ListOverdue(n.now))
+	require.Len(t, n.proposeBlock(1).Transactions, 20)
+
+	fillLanes(n, 2, 4)
+	require.Len(t, downloader.ListOverdue(n.now), 2)
+	downloader.SuspendVerification(n.now, false)
+	n.perform(6, downloader.Advance(n.now))
+	n.runFor(testRoundTrip)
+	require.Len(t, downloader.ListOverdue(n.now), 4)
+}

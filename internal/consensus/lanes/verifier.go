@@ -28,6 +28,8 @@ type verifier struct {
 	queue                   []*heldBatch
 	queuedUnits, servedRank int
 	isRunning               bool
+	// isSuspended limits the work to the batches of proposals.
+	isSuspended bool
 	// dueAt is when the queue has waited long enough, or zero if a proposal waits for it.
 	dueAt time.Duration
 	timer timer
@@ -62,17 +64,35 @@ func computeBacklog(now time.Duration, held *lane) time.Duration {
 	return 0
 }
 
+// SuspendVerification stops or resumes the signature checks of batches that no proposal names. A node that downloads blocks relies on their
+// certificates, and one whose processors have made it fall behind would otherwise stay behind. Advance must follow.
+func (p *Plane) SuspendVerification(now time.Duration, isSuspended bool) {
+	if p.verifier.isSuspended && !isSuspended {
+		p.verifier.timer.schedule(now)
+	}
+	p.verifier.isSuspended = isSuspended
+}
+
+func (v *verifier) isAwaited() bool {
+	return slices.ContainsFunc(v.queue, func(queued *heldBatch) bool { return queued.isRequired })
+}
+
+// isNeeded reports whether a proposal may still name queued.
+func (v *verifier) isNeeded(queued *heldBatch) bool {
+	held := v.store.laneByID[queued.Lane]
+	return held != nil && !held.ownership.isFaulty && queued.Sequence > held.settled
+}
+
 // takeBatches skips those that no longer matter, which lets a slow node catch up.
 func (v *verifier) takeBatches() (taken []*heldBatch, units int) {
 	maxUnits := max(2*verificationUnits, int(v.store.window.rate*taskPeriod.Seconds()))
 	// A proposal does not wait for the verification of later batches.
-	isAwaited := slices.ContainsFunc(v.queue, func(queued *heldBatch) bool { return queued.isRequired })
+	isAwaited := v.isAwaited()
 	v.queue = slices.DeleteFunc(v.queue, func(next *heldBatch) bool {
 		if units >= maxUnits || isAwaited != next.isRequired {
 			return false
 		}
-		held := v.store.laneByID[next.Lane]
-		if next.isQueued = next.isRequired || (held != nil && !held.ownership.isFaulty && next.Sequence > held.settled); next.isQueued {
+		if next.isQueued = next.isRequired || v.isNeeded(next); next.isQueued {
 			taken, units = append(taken, next), units+next.units
 		}
 		if v.queuedUnits -= next.units; !isAwaited {
@@ -83,15 +103,21 @@ func (v *verifier) takeBatches() (taken []*heldBatch, units int) {
 	return taken, units
 }
 
-// finishHeight forgets which batches the proposals required.
+// finishHeight forgets which batches the proposals required, and drops those that no longer matter, so that a suspension retains none.
 func (v *verifier) finishHeight() {
-	for _, held := range v.queue {
-		held.isRequired = false
-	}
+	v.queue = slices.DeleteFunc(v.queue, func(held *heldBatch) bool {
+		if held.isRequired, held.isQueued = false, v.isNeeded(held); !held.isQueued {
+			v.queuedUnits -= held.units
+		}
+		return !held.isQueued
+	})
 }
 
 func (v *verifier) advance(now time.Duration) effect.List {
 	if v.isRunning || len(v.queue) == 0 {
+		return nil
+	}
+	if v.isSuspended && !v.isAwaited() {
 		return nil
 	}
 	if now < v.dueAt && v.queuedUnits < verificationUnits {
