@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -81,11 +82,15 @@ func ReadAddress(r *codec.Reader) Address { return Address(ReadHash(r)) }
 func (a Address) EncodeTo(w *codec.Writer) { w.Fixed(a[:]) }
 
 func (a Address) String() string {
-	return fmt.Sprintf("%s%x%08x", addressPrefix, a[:], crc32.ChecksumIEEE(a[:]))
+	text, _ := a.MarshalText()
+	return string(text)
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+func (a Address) MarshalText() ([]byte, error) {
+	checksummed := binary.BigEndian.AppendUint32(append(make([]byte, 0, HashSize+crc32.Size), a[:]...), crc32.ChecksumIEEE(a[:]))
+	return hex.AppendEncode(append(make([]byte, 0, len(addressPrefix)+2*len(checksummed)), addressPrefix...), checksummed), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Address) UnmarshalText(text []byte) (err error) {

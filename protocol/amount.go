@@ -94,14 +94,21 @@ func (a Amount) IsZero() bool { return a == Amount{} }
 // BigInt converts the amount to a new big.Int.
 func (a Amount) BigInt() *big.Int { return new(big.Int).SetBytes(codec.Encode(a)) }
 
-func (a Amount) String() string { return a.BigInt().String() }
+func (a Amount) String() string {
+	if a.high == 0 {
+		return strconv.FormatUint(a.low, 10)
+	}
+	return a.BigInt().String()
+}
 
 // FormatDecimal is the inverse of ParseDecimal.
-func (a Amount) FormatDecimal(scale uint8) string { return FormatUnits(a.BigInt(), scale) }
+func (a Amount) FormatDecimal(scale uint8) string { return insertPoint(a.String(), scale) }
 
 // FormatUnits is FormatDecimal for a sum, which may exceed 128 bits and must not be negative.
-func FormatUnits(units *big.Int, scale uint8) string {
-	digits := fmt.Sprintf("%0*d", int(scale)+1, units)
+func FormatUnits(units *big.Int, scale uint8) string { return insertPoint(units.String(), scale) }
+
+func insertPoint(digits string, scale uint8) string {
+	digits = strings.Repeat("0", max(0, int(scale)+1-len(digits))) + digits
 	if scale == 0 {
 		return digits
 	}

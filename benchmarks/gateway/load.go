@@ -109,7 +109,11 @@ func newSchedule() *schedule {
 }
 
 func (s *schedule) recordStage(stage string, index int, err error) {
-	latency := time.Since(s.startedAt) - time.Duration(index)*time.Second/time.Duration(*rate)
+	s.recordStageAt(stage, index, time.Now(), err)
+}
+
+func (s *schedule) recordStageAt(stage string, index int, reachedAt time.Time, err error) {
+	latency := reachedAt.Sub(s.startedAt) - time.Duration(index)*time.Second/time.Duration(*rate)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.latencies[stage] == nil {
@@ -189,11 +193,11 @@ func (b *bank) measurePayments(ctx context.Context) error {
 	})
 }
 
-// followEvents passes visit each page of the feed, until an error.
-func (b *bank) followEvents(ctx context.Context, visit func([]gateway.Event)) error {
+// followEvents passes visit each page of the events of eventType, until an error.
+func (b *bank) followEvents(ctx context.Context, eventType gateway.EventType, visit func([]gateway.Event)) error {
 	for cursor := "latest"; ; {
 		var page gateway.EventPage
-		if err := b.call(ctx, "/v1/events?limit=10000&cursor="+cursor, nil, &page); err != nil {
+		if err := b.call(ctx, fmt.Sprintf("/v1/events?types=%s&cursor=%s", eventType, cursor), nil, &page); err != nil {
 			return err
 		}
 		visit(page.Events)
@@ -204,9 +208,10 @@ func (b *bank) followEvents(ctx context.Context, visit func([]gateway.Event)) er
 func (b *bank) measureHolds(ctx context.Context) error {
 	s := newSchedule()
 	go func() {
-		err := b.followEvents(ctx, func(events []gateway.Event) {
+		err := b.followEvents(ctx, gateway.EventHoldSettled, func(events []gateway.Event) {
 			for _, event := range events {
-				if index, err := strconv.Atoi(strings.TrimPrefix(event.PaymentID, s.prefix)); err == nil && event.Type == gateway.EventHoldSettled {
+				if index, err := strconv.Atoi(strings.TrimPrefix(event.PaymentID, s.prefix)); err == nil {
+					s.recordStageAt("time of the settlement's block", index, event.Time, nil)
 					s.recordStage("settled", index, nil)
 				}
 			}
@@ -215,7 +220,7 @@ func (b *bank) measureHolds(ctx context.Context) error {
 			s.recordStage("feed", 0, err)
 		}
 	}()
-	return b.runLoad(s, []string{"reserved", "settled"}, func(firstIndex int, payments []gateway.PaymentRequest) {
+	return b.runLoad(s, []string{"reserved", "time of the settlement's block", "settled"}, func(firstIndex int, payments []gateway.PaymentRequest) {
 		var requests []any
 		for _, payment := range payments {
 			requests = append(requests, gateway.ReserveRequest{PaymentRequest: payment, DurationMs: 20_000})
@@ -229,12 +234,12 @@ func (b *bank) settleHolds(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, *warmUp+*duration+drainTimeout)
 	defer cancel()
 	var reportError sync.Once
-	err := b.followEvents(ctx, func(events []gateway.Event) {
+	var ages []time.Duration
+	err := b.followEvents(ctx, gateway.EventHoldReserved, func(events []gateway.Event) {
 		var requests []any
 		for _, event := range events {
-			if event.Type == gateway.EventHoldReserved {
-				requests = append(requests, gateway.SettleRequest{HoldName: gateway.HoldName{Account: event.Account, Payer: event.Payer, PaymentID: event.PaymentID}})
-			}
+			ages = append(ages, time.Since(event.Time))
+			requests = append(requests, gateway.SettleRequest{HoldName: gateway.HoldName{Account: event.Account, Payer: event.Payer, PaymentID: event.PaymentID}})
 		}
 		b.sendWrites(ctx, "settle", "/v1/holds/settle", requests, func(_ int, err error) {
 			if err != nil {
@@ -244,6 +249,9 @@ func (b *bank) settleHolds(ctx context.Context) error {
 	})
 	if ctx.Err() == nil {
 		return err
+	}
+	if len(ages) > 0 {
+		printLatencies("age of a reservation's block at the payee", ages)
 	}
 	usage, err := b.gateway.ReadUsage()
 	fmt.Printf("payee's gateway: %.0f us for each hold, peak %d MB\n", usage.CPUSeconds*1e6/float64(countRequests(*warmUp+*duration)), usage.PeakMemoryBytes>>20)

@@ -73,6 +73,10 @@ const (
 	EventFailed EventType = "failed"
 )
 
+var eventTypes = []EventType{
+	EventDebit, EventCredit, EventHoldReserved, EventHoldSettled, EventHoldRejected, EventHoldExpired, EventAttemptFailed, EventFailed,
+}
+
 var holdEventTypes = map[string]EventType{
 	payment.KindReserve: EventHoldReserved, payment.KindSettle: EventHoldSettled, payment.KindReject: EventHoldRejected, payment.KindExpire: EventHoldExpired,
 }

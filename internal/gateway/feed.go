@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/hold"
 )
@@ -39,10 +40,19 @@ type EventQuery struct {
 	From Cursor
 	// Accounts defaults to every account that the caller may use.
 	Accounts []protocol.Address
+	// Types defaults to all.
+	Types []EventType
 	// MaxCount defaults to DefaultEventCount.
 	MaxCount int
 	// Wait is how long the call waits for a first event.
 	Wait time.Duration
+}
+
+// eventFilter is the validated form of an EventQuery.
+type eventFilter struct {
+	accounts map[protocol.Address]bool
+	types    []EventType
+	maxCount int
 }
 
 // EventPage has every selected event from EventQuery.From up to Next, in the order of execution.
@@ -54,18 +64,18 @@ type EventPage struct {
 }
 
 // addEvents appends those of events that are selected and not before p.Next, and then advances to next. It reports whether the page is full.
-func (p *EventPage) addEvents(events []Event, next Cursor, accounts map[protocol.Address]bool, maxCount int) (isFull bool) {
-	first, isFound := slices.BinarySearchFunc(events, p.Next, func(event Event, cursor Cursor) int { return event.Cursor.Compare(cursor) })
+func (p *EventPage) addEvents(events []*Event, next Cursor, filter eventFilter) (isFull bool) {
+	first, isFound := slices.BinarySearchFunc(events, p.Next, func(event *Event, cursor Cursor) int { return event.Cursor.Compare(cursor) })
 	if isFound {
 		first++ // The cursor of an event is the position after it.
 	}
 	for index := first; index < len(events); index++ {
-		if !accounts[events[index].Account] {
+		if !filter.accounts[events[index].Account] || len(filter.types) > 0 && !slices.Contains(filter.types, events[index].Type) {
 			continue
-		} else if len(p.Events) == maxCount {
+		} else if len(p.Events) == filter.maxCount {
 			return true
 		}
-		p.Events, p.Next = append(p.Events, events[index]), events[index].Cursor
+		p.Events, p.Next = append(p.Events, *events[index]), events[index].Cursor
 	}
 	if next.Compare(p.Next) > 0 {
 		p.Next = next
@@ -83,7 +93,7 @@ type feed struct {
 // feedRun is the state of one stream. feed.mutex guards it.
 type feedRun struct {
 	// events has every event from start up to next. An element is never modified, so readers can keep a slice.
-	events      []Event
+	events      []*Event
 	start, next Cursor
 	// reservedHolds has the holds that events has reserved and not ended.
 	reservedHolds map[holdKey]*hold.Hold
@@ -114,7 +124,7 @@ func (f *feed) findReservedHold(payer protocol.Address, id string) (_ hold.Hold,
 	return hold.Hold{}, false
 }
 
-func (r *feedRun) addBatch(events []Event, next Cursor) {
+func (r *feedRun) addBatch(events []*Event, next Cursor) {
 	for _, event := range events {
 		if event.Type == EventHoldReserved {
 			r.reservedHolds[newHoldKey(event.Payer, event.PaymentID)] = event.terms
@@ -148,7 +158,7 @@ func (s *Service) joinFeed(height uint64) *feedRun {
 }
 
 func (s *Service) runFeed(run *feedRun, start Cursor) {
-	err := s.streamEvents(s.ctx, start, 0, func(events []Event, next Cursor) bool {
+	err := s.streamEvents(s.ctx, start, 0, func(events []*Event, next Cursor) bool {
 		s.feed.mutex.Lock()
 		defer s.feed.mutex.Unlock()
 		run.addBatch(events, next)
@@ -167,7 +177,7 @@ func (s *Service) runFeed(run *feedRun, start Cursor) {
 }
 
 // streamEvents passes visit the events before each position next, until it returns false. With a toHeight of 0, it follows the chain.
-func (s *Service) streamEvents(ctx context.Context, from Cursor, toHeight uint64, visit func(events []Event, next Cursor) bool) error {
+func (s *Service) streamEvents(ctx context.Context, from Cursor, toHeight uint64, visit func(events []*Event, next Cursor) bool) error {
 	query := client.EntryQuery{
 		Accounts: map[protocol.Address]bool{}, From: client.Position{Height: from.Height, Index: from.Index}, ToHeight: toHeight, UsesIndex: s.config.UsesIndex,
 	}
@@ -175,9 +185,9 @@ func (s *Service) streamEvents(ctx context.Context, from Cursor, toHeight uint64
 		query.Accounts[account] = true
 	}
 	for batch, err := range s.ledger.StreamEntries(ctx, query) {
-		events := make([]Event, 0, len(batch.Entries))
-		for index := 0; index < len(batch.Entries) && err == nil; index++ {
-			events, err = s.appendEvents(ctx, events, &batch.Entries[index])
+		var events []*Event
+		if err == nil {
+			events, err = s.convertEntries(ctx, batch.Entries)
 		}
 		if err != nil || !visit(events, Cursor{Height: batch.Next.Height, Index: batch.Next.Index}) {
 			return err
@@ -186,10 +196,28 @@ func (s *Service) streamEvents(ctx context.Context, from Cursor, toHeight uint64
 	return nil
 }
 
+// convertEntries uses every core, because a payee cannot settle a hold before it has the event.
+func (s *Service) convertEntries(ctx context.Context, entries []client.StatementEntry) (events []*Event, _ error) {
+	const minChunkSize = 256
+	eventsByEntry := make([][]Event, len(entries))
+	err := parallel.ForEachRange(len(entries), minChunkSize, func(start, end int) (err error) {
+		for index := start; index < end && err == nil; index++ {
+			eventsByEntry[index], err = s.appendEvents(ctx, nil, &entries[index])
+		}
+		return err
+	})
+	for _, converted := range eventsByEntry {
+		for index := range converted {
+			events = append(events, &converted[index])
+		}
+	}
+	return events, err
+}
+
 // ReadEvents returns the next page of the feed, which is the same at every copy. A page may be empty.
 // If no listed node has the block of query.From any more, the error has CodePruned.
 func (s *Service) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
-	accounts, err := s.checkEventQuery(ctx, &query)
+	filter, err := s.buildFilter(ctx, query)
 	if err != nil {
 		return EventPage{}, err
 	}
@@ -211,12 +239,12 @@ func (s *Service) ReadEvents(ctx context.Context, query EventQuery) (EventPage, 
 		if cached.err != nil {
 			return EventPage{}, ConvertError(cached.err)
 		} else if page.Next.Compare(cached.start) < 0 {
-			if page, err = s.readPastEvents(ctx, page, cached.start.Height, accounts, query.MaxCount); err != nil || page.HasMore {
+			if page, err = s.readPastEvents(ctx, page, cached.start.Height, filter); err != nil || page.HasMore {
 				return page, err
 			}
 			continue
 		}
-		isFull := page.addEvents(cached.events, cached.next, accounts, query.MaxCount)
+		isFull := page.addEvents(cached.events, cached.next, filter)
 		if page.HasMore = isFull || page.Next.Height <= head.Height; len(page.Events) > 0 {
 			return page, nil
 		}
@@ -228,22 +256,27 @@ func (s *Service) ReadEvents(ctx context.Context, query EventQuery) (EventPage, 
 	}
 }
 
-func (s *Service) checkEventQuery(ctx context.Context, query *EventQuery) (map[protocol.Address]bool, error) {
+func (s *Service) buildFilter(ctx context.Context, query EventQuery) (eventFilter, error) {
 	if query.MaxCount = cmp.Or(query.MaxCount, DefaultEventCount); query.MaxCount < 1 || query.MaxCount > MaxEventCount {
-		return nil, NewError(CodeInvalidRequest, "limit is %d, expected 1 to %d", query.MaxCount, MaxEventCount)
+		return eventFilter{}, NewError(CodeInvalidRequest, "limit is %d, expected 1 to %d", query.MaxCount, MaxEventCount)
 	} else if query.Wait < 0 || query.Wait > MaxEventWait {
-		return nil, NewError(CodeInvalidRequest, "the wait is %s, expected at most %s", query.Wait, MaxEventWait)
+		return eventFilter{}, NewError(CodeInvalidRequest, "the wait is %s, expected at most %s", query.Wait, MaxEventWait)
 	} else if len(query.Accounts) == 0 {
 		query.Accounts = s.ListAccounts(ctx)
 	}
 	accounts := map[protocol.Address]bool{}
 	for _, account := range query.Accounts {
 		if err := s.checkAccount(ctx, "account", account); err != nil {
-			return nil, err
+			return eventFilter{}, err
 		}
 		accounts[account] = true
 	}
-	return accounts, nil
+	for _, eventType := range query.Types {
+		if !slices.Contains(eventTypes, eventType) {
+			return eventFilter{}, NewError(CodeInvalidRequest, "types has %.40q, expected only %s", eventType, eventTypes)
+		}
+	}
+	return eventFilter{accounts, query.Types, query.MaxCount}, nil
 }
 
 // waitForCursor returns the latest header. It refuses a cursor that no copy can have issued, whose reader would silently miss events.
@@ -263,15 +296,15 @@ func (s *Service) waitForCursor(ctx context.Context, cursor Cursor) (protocol.He
 }
 
 // readPastEvents extends page from the nodes' blocks up to cacheHeight, at which the cache begins. It sets HasMore unless it gets there.
-func (s *Service) readPastEvents(ctx context.Context, page EventPage, cacheHeight uint64, accounts map[protocol.Address]bool, maxCount int) (EventPage, error) {
+func (s *Service) readPastEvents(ctx context.Context, page EventPage, cacheHeight uint64, filter eventFilter) (EventPage, error) {
 	if err := acquireSlot(&s.historyReadCount, maxHistoryReads, "reads of past blocks"); err != nil {
 		return EventPage{}, err
 	}
 	defer s.historyReadCount.Add(-1)
 	return runCall(ctx, s, func(ctx context.Context) (EventPage, error) {
 		startedAt, toHeight := time.Now(), max(page.Next.Height, cacheHeight-1)
-		err := s.streamEvents(ctx, page.Next, toHeight, func(events []Event, next Cursor) bool {
-			page.HasMore = page.addEvents(events, next, accounts, maxCount) || time.Since(startedAt) > historyPageTime
+		err := s.streamEvents(ctx, page.Next, toHeight, func(events []*Event, next Cursor) bool {
+			page.HasMore = page.addEvents(events, next, filter) || time.Since(startedAt) > historyPageTime
 			return !page.HasMore
 		})
 		return page, err

@@ -94,6 +94,7 @@ paths:
       parameters:
         - {name: cursor, in: query, required: true, schema: {type: string}, description: "A page's next_cursor, an event's cursor, a height, or latest."}
         - {name: accounts, in: query, explode: false, schema: {type: array, items: {$ref: "#/components/schemas/Address"}}, description: The default is all.}
+        - {name: types, in: query, explode: false, schema: {type: array, items: {type: string}}, description: Values of an event's type. The default is all.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 20000}, description: How long to wait for a first event.}
       responses:

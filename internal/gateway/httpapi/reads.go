@@ -32,7 +32,7 @@ func (s *Server) listReadRoutes() []route {
 		newRoute("/v1/accounts", newJSONHandler(s.listAccounts)),
 		newRoute("/v1/balances", newJSONHandler(s.getBalances), "account", "asset", "min_height"),
 		newRoute("/v1/statement", s.serveStatement, "account", "asset", "since", "until"),
-		newRoute("/v1/events", newJSONHandler(s.readEvents), "cursor", "accounts", "limit", "wait_ms"),
+		newRoute("/v1/events", newJSONHandler(s.readEvents), "cursor", "accounts", "types", "limit", "wait_ms"),
 	}
 }
 
@@ -147,6 +147,11 @@ func (p *parameters) parseEventQuery() (query gateway.EventQuery, err error) {
 	query = gateway.EventQuery{MaxCount: int(p.parseInteger("limit", 31)), Wait: defaultEventWait}
 	if p.Has("wait_ms") {
 		query.Wait = time.Duration(p.parseInteger("wait_ms", 31)) * time.Millisecond
+	}
+	if p.Has("types") {
+		for name := range strings.SplitSeq(p.Get("types"), ",") {
+			query.Types = append(query.Types, gateway.EventType(name))
+		}
 	}
 	if p.Has("accounts") {
 		for text := range strings.SplitSeq(p.Get("accounts"), ",") {

@@ -181,6 +181,7 @@ func TestBadInputGetsItsCauseAndSubmitsNothing(t *testing.T) {
 		{"/v1/events?curser=1", "", "400 .*curser"},
 		{"/v1/events?cursor=1&cursor=2", "", "400 .*2 times"},
 		{"/v1/events?cursor=1-2", "", "400 .*cursor is"},
+		{"/v1/events?cursor=1&types=credit,credits", "", "400 .*types has .*credits"},
 		{"/v1/events?cursor=1&limit=50001", "", "400 .*limit is 50001"},
 		{"/v1/events?cursor=1&accounts=$OTHER", "", "400 .*unknown_account"},
 		{"/v1/statement?account=$OWN&asset=EUR", "", "400 .*since is required"},
