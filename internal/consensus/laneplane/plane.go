@@ -17,11 +17,17 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// Proposers is the part of *pacemaker.Pacemaker that a Plane reads.
+type Proposers interface {
+	dissemination.Proposers
+	FindStandby() *peers.Peer
+}
+
 // Plane is a dissemination.DataPlane, whose comments describe its methods.
 type Plane struct {
 	statistics *lanes.Statistics
 	config     dissemination.Config
-	proposers  dissemination.Proposers
+	proposers  Proposers
 	nonce      uint64
 	// core is nil until the first BeginHeight.
 	core       *lanes.Plane
@@ -68,7 +74,7 @@ func newHeightState(view *peers.View) *heightState {
 }
 
 // New returns a Plane without transactions. nonce must be random for each process, and statistics may be nil.
-func New(config dissemination.Config, proposers dissemination.Proposers, nonce uint64, statistics *lanes.Statistics) *Plane {
+func New(config dissemination.Config, proposers Proposers, nonce uint64, statistics *lanes.Statistics) *Plane {
 	return &Plane{statistics: cmp.Or(statistics, new(lanes.Statistics)), config: config, proposers: proposers, nonce: nonce, blockLimit: newBlockLimit()}
 }
 
@@ -165,7 +171,7 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 	}
 	p.parentUnits = units
 	p.isLoadLight = 1000*uint64(units) < maxSparseRate*(block.Head.Header.TimeMs-p.Parent.Header.TimeMs)
-	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions, Units: units}
+	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions, Units: units, DecisionDuration: block.DecisionDuration}
 	if block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges
 	}
@@ -284,6 +290,11 @@ func (v validatorPeers) IsLive(key protocol.PublicKey) bool {
 	view := v.plane.Current
 	index, isValidator := view.Validators().FindIndex(key)
 	return isValidator && view.IsVotingSteadily(index) && !slices.Contains(v.plane.suspended, index)
+}
+
+func (v validatorPeers) IsLagging(key protocol.PublicKey) bool {
+	index, isValidator := v.plane.Current.Validators().FindIndex(key)
+	return isValidator && !v.plane.Current.IsOffering(index)
 }
 
 func (v validatorPeers) GetRoundTrip(key protocol.PublicKey) time.Duration {

@@ -49,11 +49,30 @@ func (p *Plane) handlePrefix(now time.Duration, sender *peers.Peer, message wire
 		return nil
 	}
 	index, isValidator := state.view.FindIndex(sender)
-	if !isValidator || !p.proposers.IsPlausible(state.view, 0, uint16(index)) || !lanes.HasPrefix(message.Ranges, state.prefixes[sender].Ranges) {
+	if !isValidator || !p.mayAnnounce(state, uint16(index)) || !lanes.HasPrefix(message.Ranges, state.prefixes[sender].Ranges) {
 		return nil
 	}
 	state.prefixes[sender] = message
 	return effect.WakeAt(now)
+}
+
+func (p *Plane) mayAnnounce(state *heightState, index uint16) bool {
+	return p.proposers.IsPlausible(state.view, 0, index) || state == p.current && p.proposers.IsPlausible(state.view, 1, index)
+}
+
+// findAnnouncer returns the validator whose prefix is executed, or nil. If round 0 has named no
+// ranges, its standby takes over, so that a round change is spent on executing what has accumulated.
+func (p *Plane) findAnnouncer(state *heightState) (announcer *peers.Peer, isStandby bool) {
+	if state == p.current {
+		standby := p.proposers.FindStandby()
+		switch round := p.State.Round(); {
+		case round > 0 && state.hasFailedWithRanges:
+			return nil, false
+		case round > 0 || standby != nil && !state.hasNamedRanges:
+			return standby, true
+		}
+	}
+	return p.proposers.ChooseProposer(state.view, 0), false
 }
 
 // findOwnPrefix returns what this node has announced for a child of parentHash, unless a commit has closed one of its lanes.
@@ -72,12 +91,20 @@ func (p *Plane) findOwnPrefix(now time.Duration, state *heightState, parentHash 
 // as long as the outline, so a validator that executes it at once has the proposer's lead.
 func (p *Plane) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) (effects effect.List) {
 	state := p.findHeightState(parent.Header.Height + 1)
-	if (state == p.current && p.State.Round() > 0) || (len(state.prefixes) == 0 && state.cutoffAt == 0) {
+	if len(state.prefixes) == 0 && state.cutoffAt == 0 {
 		return nil
 	}
-	proposer := p.proposers.ChooseProposer(state.view, 0)
-	if proposer == state.view.Self() {
-		effects = p.announcePrefix(now, startAt, state, parent)
+	proposer, isStandby := p.findAnnouncer(state)
+	// A block cannot close before its parent is decided, however long ago its cutoff was due.
+	isParentOpen := state == p.next && p.State.CommitCertificate() == nil
+	switch {
+	case proposer != state.view.Self():
+	case isStandby:
+		effects = p.announcePrefix(now, state, parent)
+	case now < startAt:
+		effects = effect.WakeAt(startAt)
+	case isParentOpen || now <= state.cutoffAt-minPrefixLead:
+		effects = p.announcePrefix(now, state, parent)
 	}
 	announced := state.prefixes[proposer]
 	if announced.ParentHash != parent.Hash {
@@ -96,13 +123,10 @@ func (p *Plane) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) (e
 }
 
 // announcePrefix extends this node's announcement once it has executed the last one.
-func (p *Plane) announcePrefix(now, startAt time.Duration, state *heightState, parent *chain.Head) (effects effect.List) {
+func (p *Plane) announcePrefix(now time.Duration, state *heightState, parent *chain.Head) (effects effect.List) {
 	previous := state.prefixes[state.view.Self()]
-	switch {
-	case now > state.cutoffAt-minPrefixLead || state.closing != nil || len(previous.Ranges) >= maxPrefixRanges:
+	if state.closing != nil || len(previous.Ranges) >= maxPrefixRanges {
 		return nil
-	case now < startAt:
-		return effect.WakeAt(startAt)
 	}
 	limits := lanes.SelectionLimits{Prefix: p.findOwnPrefix(now, state, parent.Hash, &effects), MaxUnits: p.blockLimit.getUnits(), Validators: state.view.Validators()}
 	isParentKnown := true

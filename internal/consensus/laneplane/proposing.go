@@ -43,7 +43,7 @@ func (p *Plane) CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effec
 			return append(effects, effect.Wake{At: cutoffAt + maxReportWait})
 		}
 		limits := lanes.SelectionLimits{MaxUnits: p.blockLimit.getUnits(), Validators: p.Current.Validators(), RequiresReports: state.hasFailedWithRanges}
-		if p.State.Round() == 0 {
+		if !state.hasFailedWithRanges {
 			limits.Prefix = p.findOwnPrefix(now, state, p.Parent.Hash, &effects)
 		}
 		// After a second failure, the validators may have failed to execute those ranges.

@@ -115,6 +115,7 @@ func (n *network) setTerms(layouts ...*Layout) {
 }
 
 func (*network) IsLive(protocol.PublicKey) bool                { return true }
+func (*network) IsLagging(protocol.PublicKey) bool             { return false }
 func (*network) GetRoundTrip(protocol.PublicKey) time.Duration { return testRoundTrip }
 
 func (*network) VerifyAsValidator(key protocol.PublicKey, digest protocol.Hash, signature protocol.Signature) bool {

@@ -14,7 +14,8 @@ const (
 	echoDelayWeight = 16
 	// After maxAssignedAttempts in assigned lanes, a transaction goes to the proposer's lane.
 	maxAssignedAttempts = 2
-	// A correct lane commits a transaction within minCommitCount blocks plus those of commitTimeout.
+	// A correct lane commits a transaction within minCommitCount blocks after the one under way. Blocks
+	// that are shorter than commitTimeout get twice the difference too: a count of them says little about the time.
 	minCommitCount = 3
 	commitTimeout  = time.Second
 	// A block counts as full from this node's block limit over fullBlockDivisor, because the proposers' limits differ.
@@ -60,8 +61,7 @@ type origin struct {
 	backlog      backlog
 	// echoDelay is the moving average of the time from a forward to its echo, over all lanes.
 	echoDelay time.Duration
-	// echoedByRegion outlasts a term, so that a busy origin keeps its credit at a hand-over.
-	echoedByRegion [MaxRegions]meter
+	regions   [MaxRegions]regionHealth
 	// Capacity counts as scarce until the commit count scarceUntil.
 	scarceUntil uint64
 }
@@ -81,6 +81,7 @@ func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPrio
 
 // recordEchoes notes which of this node's transactions batch holds, and reports the longest wait. No owner can claim one that it omitted.
 func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) effect.List {
+	o.getHealth(held.ownership).arrivals.add(now, arrivalPeriod, 1)
 	used := o.findRoute(held.ownership)
 	if used == nil || used.unechoedUnits == 0 {
 		return nil
@@ -98,7 +99,7 @@ func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) e
 		return nil
 	}
 	used.unechoedUnits, used.progressAt = used.unechoedUnits-units, now
-	o.echoedByRegion[held.ownership.getRegion()].add(now, creditPeriod, units)
+	o.getHealth(held.ownership).echoed.add(now, creditPeriod, units)
 	o.backlog.recordEchoes(now, units)
 	return effect.List{effect.Observe{Stage: effect.StageLaneEntry, Duration: now - admittedAt}}
 }
@@ -142,9 +143,9 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 		o.queues[index] = slices.DeleteFunc(o.queues[index], func(queued *entry) bool { return o.dropIfDone(queued, block.TimeMs) })
 	}
 	o.backlog.hasCommitSinceFault = o.backlog.hasCommitSinceFault || len(block.Transactions) > 0
-	maxCommits := minCommitCount + o.store.window.countBlocks(commitTimeout)
+	maxCommits, timeout := uint64(1+minCommitCount), 2*(commitTimeout-o.store.window.blockInterval)
 	if o.store.queueing > neutralDelay {
-		maxCommits *= 2
+		maxCommits, timeout = 2*maxCommits, 2*timeout
 	}
 	if fullBlockDivisor*block.Units >= o.store.window.blockLimit {
 		o.recordScarcity(minCommitCount)
@@ -153,8 +154,14 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 		used.entries = slices.DeleteFunc(used.entries, func(sent *entry) bool { return o.dropIfDone(sent, block.TimeMs) })
 		// An exclusion is the proposer's doing, or a client's, and so does not count against the owner.
 		o.requeueEntries(used, func(sent *entry) bool { return sent.lane != nil && sent.sequence <= sent.lane.settled })
+		if !o.isUsable(used.ownership) && len(block.Ranges) > 0 {
+			// The last batches of an owner that has stopped may have reached only this node's group.
+			o.requeueEntries(used, func(sent *entry) bool {
+				return sent.lane != nil && sent.lane.settledAt != o.store.commitCount && o.store.commitCount-sent.sentAt > 1
+			})
+		}
 		o.abandonEntries(now, used, func(sent *entry) bool {
-			return o.store.commitCount-sent.sentAt >= maxCommits && !o.isAwaitingCapacity(sent)
+			return o.store.commitCount-sent.sentAt >= maxCommits && now >= sent.forwardedAt+timeout && !o.isAwaitingCapacity(sent)
 		})
 	}
 	assertInvariant((o.pendingUnits == 0) == (len(o.pending) == 0), "%d transactions are pending with %d units", len(o.pending), o.pendingUnits)

@@ -87,7 +87,13 @@ func (o *owner) advance(now time.Duration) effect.List {
 			o.dropQueue(o.turns[0])
 		}
 	}
-	if o.isCutting || o.waitingUnits == 0 || o.countFreeUnits() <= 0 || o.sequence >= o.lane.settled+wire.MaxRangeLength/2 {
+	if o.isCutting || o.waitingUnits == 0 || o.sequence >= o.lane.settled+wire.MaxRangeLength/2 {
+		return nil
+	}
+	if o.countFreeUnits() <= 0 {
+		if o.store.window.canGrow() {
+			return o.timer.schedule(now + FlushInterval)
+		}
 		return nil
 	}
 	batchUnits, laneRate := o.store.batching.getBatchUnits(), o.store.window.getLaneRate(o.lane.ownership.layout, o.pacer.getBoost())

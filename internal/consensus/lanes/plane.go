@@ -30,6 +30,8 @@ type Commit struct {
 	Units int
 	// Ranges formed the block. They are empty if they are unknown, as for a downloaded block.
 	Ranges wire.Ranges
+	// DecisionDuration runs from the block's cutoff, and is zero if that is unknown.
+	DecisionDuration time.Duration
 }
 
 // Plane is a validator's part in all lanes. The caller delivers a message that it sends to itself like any other.
@@ -127,6 +129,7 @@ func (p *Plane) HandleLoss(recipient protocol.PublicKey) {
 
 // Advance does what is due, and returns the deadlines that remain.
 func (p *Plane) Advance(now time.Duration) (effects effect.List) {
+	p.store.window.recordTime(now)
 	for _, own := range p.owners {
 		effects.Add(own.timer.runIfDue(now, own.advance)...)
 	}
@@ -289,6 +292,8 @@ func (p *Plane) EnterRound() {
 // FinishHeight frees the windows of what block has committed.
 func (p *Plane) FinishHeight(now time.Duration, block Commit) (effects effect.List) {
 	p.store.window.recordBlock(block.TimeMs, block.Units)
+	p.store.window.closedAt = now - block.DecisionDuration
+	p.store.window.recordTime(now)
 	p.store.finishHeight(now, block)
 	p.collector.dropDemands()
 	p.collector.arrivedAt = 0

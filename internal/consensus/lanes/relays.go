@@ -66,6 +66,6 @@ func (o *owner) chooseRelays(now time.Duration) []uint16 {
 			o.relays.checked = sequence
 		}
 	}
-	isSlow := func(key protocol.PublicKey) bool { return now < o.relays.slowUntil[key] }
+	isSlow := func(key protocol.PublicKey) bool { return now < o.relays.slowUntil[key] || peers.IsLagging(key) }
 	return o.lane.ownership.layout.chooseRelays(o.lane.id.Owner, o.sequence+1, peers, isSlow)
 }

@@ -40,6 +40,8 @@ const (
 	replyTimeout = 60 * time.Millisecond
 	// silenceDuration is how long a holder that did not answer is asked only as a last resort.
 	silenceDuration = 30 * time.Second
+	// Validators of one region often fail together, so for regionSilenceDuration the others of its region are asked last too.
+	regionSilenceDuration = 2 * time.Second
 	// replyPeriod is the period of the budgets for replies.
 	replyPeriod = 250 * time.Millisecond
 )
@@ -78,7 +80,9 @@ type repairer struct {
 	replied     meter
 	repliedTo   map[protocol.PublicKey]*replyAccount
 	silentUntil map[protocol.PublicKey]time.Duration
-	isSuspended bool
+	// regionSilentUntil is indexed like Layout.regions.
+	regionSilentUntil [MaxRegions]time.Duration
+	isSuspended       bool
 	// reportedCounts holds the gaps that the tips of each validator have opened at this height.
 	reportedCounts map[protocol.PublicKey]int
 }
@@ -224,7 +228,7 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 		}
 		if now >= missing.dueAt {
 			if missing.isAwaited {
-				r.silentUntil[missing.holder], missing.isAwaited = now+silenceDuration, false
+				r.recordSilence(now, missing)
 			}
 			if awaitedCounts[missing.lane] >= maxLaneRequests {
 				continue // An answer or a timeout of that lane causes the next call.
@@ -238,6 +242,14 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 		effects.Add(r.timer.schedule(missing.dueAt)...)
 	}
 	return effects
+}
+
+func (r *repairer) recordSilence(now time.Duration, missing *gap) {
+	r.silentUntil[missing.holder], missing.isAwaited = now+silenceDuration, false
+	layout := missing.lane.ownership.layout
+	if index, isMember := layout.validators.FindIndex(missing.holder); isMember {
+		r.regionSilentUntil[layout.regionOf[index]] = now + regionSilenceDuration
+	}
 }
 
 // chooseHolder cycles through the nearest other region, the validator that must have the batch, the own region, the
@@ -260,7 +272,13 @@ func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.Public
 			others = append(others, key)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b protocol.PublicKey) int { return cmp.Compare(peers.GetRoundTrip(a), peers.GetRoundTrip(b)) })
+	getDistance := func(key protocol.PublicKey) time.Duration {
+		if index, _ := layout.validators.FindIndex(key); now < r.regionSilentUntil[layout.regionOf[index]] {
+			return peers.GetRoundTrip(key) + regionSilenceDuration
+		}
+		return peers.GetRoundTrip(key)
+	}
+	slices.SortStableFunc(others, func(a, b protocol.PublicKey) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	candidates := slices.Insert(others, min(1, len(others)), own...)
 	isUsable := func(key protocol.PublicKey) bool {
 		return key != r.store.self && peers.IsLive(key) && now >= r.silentUntil[key]

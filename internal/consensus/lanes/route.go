@@ -39,8 +39,14 @@ type route struct {
 	congestedUntil time.Duration
 }
 
-func (r *route) getRank(now time.Duration) int {
-	if now < r.congestedUntil {
+func (o *origin) getHealth(owned *ownership) *regionHealth { return &o.regions[owned.getRegion()] }
+
+// getRank returns 0 for a prompt route, 1 for a congested one, and 2 for one whose owner may have stopped.
+func (o *origin) getRank(now time.Duration, used *route) int {
+	switch {
+	case o.getHealth(used.ownership).isSuspect(now):
+		return 2
+	case now < used.congestedUntil:
 		return 1
 	}
 	return 0
@@ -126,7 +132,7 @@ func (o *origin) checkRoutes(now time.Duration) {
 		owned := used.ownership
 		isLate, isFull := o.isLate(now, used), o.isWindowFull(owned)
 		if isLate || isFull {
-			used.congestedUntil = now + spillDelay
+			used.congestedUntil, o.getHealth(owned).promptAt = now+spillDelay, now+promptDuration
 		}
 		if isFull || used.unechoedUnits == 0 {
 			used.progressAt = now
@@ -139,11 +145,17 @@ func (o *origin) checkRoutes(now time.Duration) {
 			o.abandonEntries(now, used, func(*entry) bool { return true })
 		case now >= used.progressAt+o.computeEchoTimeout(owned):
 			o.abandonEntries(now, used, isUnechoed)
-		case isLate && !o.isUsable(owned):
-			o.requeueEntries(used, isUnechoed)
+		case !o.isUsable(owned):
+			// An owner that has stopped fills no gap, so no block will reach the batches behind one.
+			o.requeueEntries(used, func(sent *entry) bool { return isLate && isUnechoed(sent) || o.isStranded(now, sent) })
 		}
 		return false
 	})
+}
+
+// isStranded reports whether the batch that holds sent has followed a gap for an echo timeout.
+func (o *origin) isStranded(now time.Duration, sent *entry) bool {
+	return sent.lane != nil && sent.sequence > sent.lane.contiguous && now >= sent.forwardedAt+o.computeEchoTimeout(sent.lane.ownership)
 }
 
 // computeEchoTimeout grows while all lanes are slow, because sending again would then only add to their load.
@@ -156,15 +168,25 @@ func (o *origin) isUsable(owned *ownership) bool {
 	return !owned.isFaulty && !owned.isWithheld() && (key == o.store.self || o.store.config.Peers.IsLive(key))
 }
 
+// findRegionRoute returns the first usable lane of assigned, or nil. It prefers an owner that does not lag, because
+// a slow machine has a small window, and a bare quorum waits for every millisecond that it spends on a lane.
+func (o *origin) findRegionRoute(now time.Duration, assigned region) (first *route) {
+	for _, index := range assigned.owners {
+		if used := o.openRoute(index); now >= used.suspendedUntil && o.isUsable(used.ownership) {
+			if first = cmp.Or(first, used); !o.store.config.Peers.IsLagging(used.ownership.getKey()) {
+				return used
+			}
+		}
+	}
+	return first
+}
+
 // listAssignedRoutes returns the usable lane of each region: nearest first, and congested ones last.
 func (o *origin) listAssignedRoutes(now time.Duration) (routes []*route) {
 	layout := o.store.layouts[0]
 	for _, region := range layout.regions {
-		for _, index := range region.owners {
-			if used := o.openRoute(index); now >= used.suspendedUntil && o.isUsable(used.ownership) {
-				routes = append(routes, used)
-				break
-			}
+		if used := o.findRegionRoute(now, region); used != nil {
+			routes = append(routes, used)
 		}
 	}
 	// Regions that are equally near, as the parts of one region are, each prefer their own lane.
@@ -177,7 +199,7 @@ func (o *origin) listAssignedRoutes(now time.Duration) (routes []*route) {
 		return roundTrip + time.Millisecond
 	}
 	slices.SortStableFunc(routes, func(a, b *route) int {
-		return cmp.Or(cmp.Compare(a.getRank(now), b.getRank(now)), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(o.getRank(now, a), o.getRank(now, b)), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 	return routes
 }
@@ -212,7 +234,7 @@ func (o *origin) flush(now time.Duration) (effects effect.List) {
 	if len(assigned) == 0 || len(o.queues[queueEscalated]) > 0 {
 		if fallback := o.findProposerRoute(now); fallback != nil && len(assigned) == 0 {
 			assigned = append(assigned, fallback)
-		} else if fallback != nil {
+		} else if fallback != nil && now >= fallback.suspendedUntil {
 			effects = o.forwardEntries(now, fallback, queueEscalated)
 		}
 	}
@@ -224,12 +246,15 @@ func (o *origin) flush(now time.Duration) (effects effect.List) {
 
 // forwardEntries sends the heads of queues through used, as far as its credit permits.
 func (o *origin) forwardEntries(now time.Duration, used *route, queues ...int) (effects effect.List) {
-	owned, echoed := used.ownership, &o.echoedByRegion[used.ownership.getRegion()]
+	owned, echoed := used.ownership, &o.getHealth(used.ownership).echoed
 	echoed.add(now, creditPeriod, 0)
 	share := o.store.window.getSendLimit(owned.layout, 1) / owned.layout.validators.Len()
 	credit := max(minCredit, min(share/2, maxBatchUnits), min(2*share, burstCredit), int(echoed.sum))
 	// A credit that covers less than the three hops of an echo would lower the echoed rate, and so itself.
 	credit = max(credit, int(float64(credit)*float64(min(maxWait, o.store.config.Peers.GetRoundTrip(owned.getKey())*2))/float64(creditPeriod)))
+	if health := o.getHealth(owned); now >= health.promptAt && !health.isSuspect(now) {
+		credit = max(credit, maxBatchUnits)
+	}
 	for {
 		list := o.takeEntries(now, used, min(maxBatchUnits, credit-used.unechoedUnits), queues)
 		if len(list) == 0 {

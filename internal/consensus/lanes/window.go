@@ -15,6 +15,8 @@ const (
 	maxWindowSlack  = 3 * time.Second
 	// A shorter interval counts as minHeightDuration, which heights take while a third of the validators is down or returns.
 	minHeightDuration = time.Second
+	// A late block extends the windows to what arrives at lateGain times the committed rate since the last cutoff.
+	lateGain = 1.25
 	// While batches are queued, owners assume no more than the committed rate, but at least minRate over maxFloorDivisor.
 	// That floor falls by floorDecay a second, and without queueing grows by floorGrowth.
 	maxFloorDivisor = 5
@@ -45,6 +47,8 @@ type window struct {
 	wasCongested    bool
 	// deadRegionCount regions have no live owner, so the others share their part.
 	deadRegionCount int
+	// closedAt is the cutoff of the last block, or zero before the first. age is the time since then.
+	closedAt, age time.Duration
 }
 
 func newWindow(minRate float64) window {
@@ -74,6 +78,26 @@ func (w *window) recordBlock(timeMs uint64, units int) {
 	}
 	w.rate, w.sendRate, w.wasCongested = max(w.minRate, committedRate), max(w.floor, committedRate), false
 	w.peakRate = max(w.rate, w.peakRate*(1-elapsedSeconds/4))
+}
+
+func (w *window) recordTime(now time.Duration) {
+	if w.closedAt != 0 {
+		w.age = now - w.closedAt
+	}
+}
+
+// getLateBoost returns by how much a late block extends the send limit. A failed round or a slow voter says nothing
+// about the links, and a full window would hold back a block's worth of transactions for one more height.
+func (w *window) getLateBoost() float64 {
+	if w.wasCongested {
+		return 0
+	}
+	return min(maxBoost, lateGain*float64(w.age)/float64(w.getDuration()))
+}
+
+// canGrow reports whether the send limit may rise without a commit.
+func (w *window) canGrow() bool {
+	return w.closedAt != 0 && !w.wasCongested && w.getLateBoost() < maxBoost
 }
 
 func (w *window) recordQueueing(delay time.Duration) {
@@ -106,7 +130,7 @@ func (w *window) getLaneRate(layout *Layout, boost float64) float64 {
 // getSendLimit returns the unsettled units from which on an owner with boost cuts no batch. All lanes together
 // hold little more than a block can take, so that a batch commits soon and the excess waits at the origins.
 func (w *window) getSendLimit(layout *Layout, boost float64) int {
-	return max(minBatchUnits, int(min(boost*w.sendRate*w.getDuration().Seconds(), 1.75*float64(w.blockLimit)))/w.countLanes(layout))
+	return max(minBatchUnits, int(min(max(boost, w.getLateBoost())*w.sendRate*w.getDuration().Seconds(), 1.75*float64(w.blockLimit)))/w.countLanes(layout))
 }
 
 // getReceiveLimit returns the unsettled units that a validator stores for an owner. It exceeds

@@ -62,7 +62,7 @@ func (p *Pacemaker) HandleComplaint(now time.Duration, sender *peers.Peer, compl
 	}
 	p.recordComplaint(index, complaint.Round)
 	canTimeOut := p.round.hasComplained && p.state.Step() < protocol.VoteTimeout && p.hasComplaintQuorum(p.state.Round())
-	if canTimeOut || !p.IsProposerChosen() && p.ChooseProposer(p.current, p.state.Round()) != p.round.proposer {
+	if canTimeOut || !p.round.hasComplained && p.mustJoinComplaints() || !p.IsProposerChosen() && p.ChooseProposer(p.current, p.state.Round()) != p.round.proposer {
 		return effect.WakeAt(now)
 	}
 	return nil
@@ -91,4 +91,23 @@ func (p *Pacemaker) hasAnyTimedOut(round uint32) bool {
 
 func (p *Pacemaker) hasComplaintQuorum(round uint32) bool {
 	return p.current.IsQuorum(func(index int) bool { return p.hasComplained(index, round) })
+}
+
+func (p *Pacemaker) hasComplaintMajority(round uint32) bool {
+	return 2*p.current.SumPower(func(index int) bool { return p.hasComplained(index, round) }) > p.current.Validators().TotalPower()
+}
+
+// mustJoinComplaints reports that most of the power has complained about a proposer from which this node has nothing either. A bare
+// quorum would otherwise wait for the longest of all timers, and a slow machine both measures a longer timeout and restarts it.
+func (p *Pacemaker) mustJoinComplaints() bool {
+	round := p.state.Round()
+	return !p.HasAttempt() && !p.IsLeaderless(round) && p.canAllComplain() && p.hasComplaintMajority(round)
+}
+
+// FindStandby returns the proposer of round 1, from the time that most of the power has complained about round 0. Otherwise it returns nil.
+func (p *Pacemaker) FindStandby() *peers.Peer {
+	if round := p.state.Round(); round > 1 || round == 0 && !p.hasComplaintMajority(0) {
+		return nil
+	}
+	return p.ChooseProposer(p.current, 1)
 }

@@ -88,6 +88,8 @@ func (p *Pacemaker) computeDeadline(progress BlockProgress) time.Duration {
 	case isUnchecked && p.current.At(int(attempt.ProposerIndex)).IsConnected(), p.MustPropose() && !p.HasAttempt():
 		// The data plane is fetching or closing the block, by timers of its own.
 		return p.computeLimit(p.getBudgetEnd())
+	case p.mustJoinComplaints():
+		return 0
 	}
 	deadline := max(max(p.GetCutoff(), p.round.replacedAt, timer.steppedAt)+p.computeTimeout(), p.getRelease4Deadline())
 	if !p.HasAttempt() {

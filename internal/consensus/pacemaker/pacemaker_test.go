@@ -33,7 +33,12 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 		"intent": func(a consensustest.Arguments) {
 			p.HandleProposalIntent(n.Now, n.GetPeer(a.GetString("from")), wire.ProposalIntent{Height: n.Current.Height()})
 		},
-		"outline":      func(a consensustest.Arguments) { p.RecordAttempt(n.Now, n.GetIndex(a.GetString("from"))) },
+		"outline": func(a consensustest.Arguments) { p.RecordAttempt(n.Now, n.GetIndex(a.GetString("from"))) },
+		"standby": func(consensustest.Arguments) {
+			if standby := p.FindStandby(); standby != nil {
+				n.Printf("standby: %s", standby.Key())
+			}
+		},
 		"must-propose": func(consensustest.Arguments) { n.Printf("must propose: %t", p.MustPropose()) },
 		"own-vote": func(a consensustest.Arguments) {
 			p.HandleOwnVote(n.Now, protocol.VotePrevote)
