@@ -41,8 +41,8 @@ const socketThreadCount = 2
 // costModel is the state from which the CPU and disk time of one process follows.
 type costModel struct {
 	scheduler
-	eventLoop, handshakes thread
-	readers, writers      [transport.LaneCount][socketThreadCount]thread
+	eventLoop, handshakes, executor thread
+	readers, writers                [transport.LaneCount][socketThreadCount]thread
 	// The replica verifies neither of these twice.
 	knownSignatures    map[uint64]struct{}
 	isTransactionKnown map[protocol.TransactionID]bool
@@ -96,9 +96,7 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 		transactionCount, p.ownOutlineCount = p.ownOutlineCount, 0
 		p.outlineCounts[p.height+1] = transactionCount
 	}
-	cost := taskCosts[task.Name] * time.Duration(transactionCount*TransactionWeight*(100-p.simulation.plan.taskDiscountPercent)/threadCount) / 100
-	cost *= time.Duration(1 + p.host.taskPenalty)
-	runningCount := threadCount
+	cost, runningCount := p.computeTaskCost(task.Name, transactionCount, threadCount), threadCount
 	for range threadCount {
 		p.chargeCPU(&thread{}, cost, func() {
 			if runningCount--; runningCount == 0 {
@@ -106,6 +104,12 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 			}
 		})
 	}
+}
+
+// computeTaskCost returns the CPU time of each of threadCount threads.
+func (p *process) computeTaskCost(taskName string, transactionCount, threadCount int) time.Duration {
+	cost := taskCosts[taskName] * time.Duration(transactionCount*TransactionWeight*(100-p.simulation.plan.taskDiscountPercent)/threadCount) / 100
+	return cost * time.Duration(1+p.host.taskPenalty)
 }
 
 // countBlockTransactions returns the size of the block that follows the head of p, and of successorCount more.

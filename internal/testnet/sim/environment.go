@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -47,6 +48,10 @@ func (p *process) updateTimer() {
 // RunAsync implements replica.Environment. Other events run both before work and
 // between work and done, as they do around a goroutine.
 func (p *process) RunAsync(task effect.Run, done func(error)) {
+	if p.simulation.chargesEachExecution && slices.Contains(executionTaskNames, task.Name) {
+		p.runExecution(task, done)
+		return
+	}
 	p.chargeTask(task, func() {
 		p.scheduleEvent(p.drawWorkDelay(), func() {
 			var err error

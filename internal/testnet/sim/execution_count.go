@@ -4,9 +4,24 @@ import (
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
+
+var executionTaskNames = []string{"execute ahead", "execute own block", "execute outline", "validate block"}
+
+// runExecution charges the transfers that task really executes, so an early execution costs time and saves the later one as much.
+// All executions share one thread, because a block waits for the running execution of its prefix.
+func (p *process) runExecution(task effect.Run, done func(error)) {
+	p.scheduleEvent(p.drawWorkDelay(), func() {
+		var err error
+		earlierCount := p.simulation.executionCount.Load()
+		p.allowDiskAccess(func() { err = task.Work() })
+		cost := p.computeTaskCost("validate block", int(p.simulation.executionCount.Load()-earlierCount), 1)
+		p.chargeCPU(&p.executor, cost, func() { p.scheduleEvent(0, func() { done(err) }) })
+	})
+}
 
 // getRegistry returns the rules that a process of b runs. They increment s.executionCount, if that is not nil.
 func (s *simulation) getRegistry(b build) *rules.Registry {

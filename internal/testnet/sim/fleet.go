@@ -81,6 +81,9 @@ type FleetOptions struct {
 	RecordsRegions, PrefersRegions bool
 	// FailedCount, unless it is zero, replaces the third that holds the next proposers: so many validators fail, whole regions first.
 	FailedCount int
+	// MaxSlowdown, unless it is zero, models shared machines. Every tenth one takes from twice to that many times as long for each
+	// transaction, early execution is charged, and the clients of the failed validators move to only herdNodeCount others.
+	MaxSlowdown int
 	// DownloadDelay is added to each downloaded block, for the slow start of an idle TCP connection.
 	DownloadDelay time.Duration
 }
@@ -151,11 +154,15 @@ func RunFleet(options FleetOptions) FleetResult {
 		if index%37 == 0 {
 			target.speedPercent = 50
 		}
+		if options.MaxSlowdown > 1 && index%10 == 9 {
+			target.taskPenalty = 1 + index/10%(options.MaxSlowdown-1)
+		}
 		target.build = newBuild(options.Releases[index*len(options.Releases)/len(f.hosts)])
 	}
 	f.observeSend, f.observeBlock = f.recordSend, f.recordBlock
 	f.dropsMessage, f.copyCounts = f.interceptDownload, map[servedBlock]int{}
 	f.executionCount, f.countingRegistries = new(atomic.Int64), map[build]*rules.Registry{}
+	f.chargesEachExecution = options.MaxSlowdown > 0
 	f.startClients()
 	for f.result.Violation == nil && f.now < f.faultAt+f.LoadDuration+fleetDrainDuration && (f.now < f.faultAt+f.LoadDuration || f.clients.pendingCount > 0) {
 		f.startStoppedHosts()

@@ -14,6 +14,8 @@ const (
 	connectionResetDelay = 50 * time.Millisecond
 	// refusalRetryDelay follows a node's answer that it is unavailable or overloaded.
 	refusalRetryDelay = 100 * time.Millisecond
+	// herdNodeCount nodes answer the first probes of the SDK, and so become the substitutes of all failed ones.
+	herdNodeCount = 3
 )
 
 // request is one payment of a fleet's clients. Its receipt comes from a reachable node that admitted it.
@@ -56,7 +58,13 @@ func (f *fleet) getRequestInterval() time.Duration {
 }
 
 func (f *fleet) submitRequest(pending *request) {
-	entry := drawElement(pending.client, f.hosts...)
+	f.submitRequestAt(pending, drawElement(pending.client, f.hosts...))
+}
+
+func (f *fleet) submitRequestAt(pending *request, entry *host) {
+	if f.MaxSlowdown > 0 && f.isFailed[entry.index] && f.clients.hasFailedOver && !pending.isRefused {
+		entry = drawElement(pending.client, slices.DeleteFunc(slices.Clone(f.hosts), func(other *host) bool { return f.isFailed[other.index] })[:herdNodeCount]...)
+	}
 	switch p := entry.process; {
 	case p == nil || (f.isFailed[entry.index] && f.clients.hasFailedOver):
 		f.submitRequest(pending)
@@ -80,8 +88,12 @@ func (f *fleet) failOverClients() {
 	f.clients.hasFailedOver = true
 	for _, pending := range f.clients.requests {
 		if pending.receiptAt == 0 && pending.holder != nil && f.isFailed[pending.holder.host.index] {
+			entry := pending.holder.host
 			pending.holder = nil
-			f.submitRequest(pending)
+			if f.MaxSlowdown == 0 {
+				entry = drawElement(pending.client, f.hosts...)
+			}
+			f.submitRequestAt(pending, entry)
 		}
 	}
 }

@@ -39,6 +39,7 @@ var (
 	recordsRegions   = flag.Bool("regions", false, "record each validator's region in the ledger")
 	prefersRegions   = flag.Bool("prefer", false, "also prefer the central regions")
 	failedCount      = flag.Int("failed", 0, "validators that fail, whole regions first, in place of the third that holds the next proposers")
+	maxSlowdown      = flag.Int("slowdown", 0, "factor on the CPU time per transaction of the slowest machine; also charges early execution and moves clients in herds")
 	downloadDelay    = flag.Duration("download-delay", 0, "delay of each downloaded block, for the slow start of TCP")
 	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
 	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
@@ -110,7 +111,7 @@ func runSeeds() error {
 			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
 			Releases: releases, TaskDiscountPercent: *discountPercent, BitRate: int64(*mbits * 1e6), CostFactor: *costFactor, NeedsHints: *needsHints,
-			RecordsRegions: *recordsRegions, PrefersRegions: *prefersRegions, FailedCount: *failedCount, DownloadDelay: *downloadDelay,
+			RecordsRegions: *recordsRegions, PrefersRegions: *prefersRegions, FailedCount: *failedCount, DownloadDelay: *downloadDelay, MaxSlowdown: *maxSlowdown,
 		}
 		if *isTraced {
 			options.Trace = os.Stderr
