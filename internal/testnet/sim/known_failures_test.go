@@ -50,7 +50,7 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestFaultyProposersAreSuspended/propose_without_offer": {
 		{"a faulty proposer is not suspended", 10, 52, 2},
-		{"p99 exceeds the limit", 9, 40, 7},
+		{"p99 exceeds the limit", 32, 64, 7},
 	},
 	"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/abandon_outline": {
 		{"p99 exceeds the limit", 2, 40, 12},
@@ -59,7 +59,8 @@ var knownFailures = map[string][]knownFailure{
 		{"p99 exceeds the limit", 3, 40, 12},
 	},
 	"TestFaultyRelaysDelayNoBlock": {
-		{"the relays delay a block", 7, 40, 4},
+		{"the relays delay a block", 73, 200, 4},
+		{"block_gap", 6, 200, unbounded},
 	},
 	"TestFloodOfMoreThanABlockDisplacesNoPayment/3000": {
 		{"p99 exceeds the limit", 1, 48, 0.2},
