@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/offheap"
 	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 )
 
@@ -73,12 +74,14 @@ func runBenchmark() (err error) {
 		defer pprof.StopCPUProfile()
 	}
 	var m measurement
+	before := network.store.GetStatistics()
 	m.total.measure(func() {
 		for index := 0; index < *blockCount && err == nil; index++ {
 			err = m.commitBlock(network)
 		}
 	})
 	if err == nil {
+		printDiskUsage(before, network.store.GetStatistics())
 		m.printReport(network.Head().Hash)
 	}
 	return err
@@ -156,4 +159,11 @@ func (m *measurement) printReport(lastHash protocol.Hash) {
 			p.wallTimes[len(p.wallTimes)/2].Seconds()*1e3, p.cpuTime.Seconds()*1e6/count, float64(p.allocatedSize)/count)
 	}
 	fmt.Printf("total %.2f µs of CPU per transfer; last block %.8s\n", (m.total.cpuTime-m.generation.cpuTime).Seconds()*1e6/count, lastHash)
+}
+
+func printDiskUsage(before, after state.Statistics) {
+	count := float64(*blockCount * *transferCount)
+	fmt.Printf("state per transfer: %.2f pages read, %.2f written in %.2f calls, %.0f B of growth; %d stalled commits\n",
+		float64(after.ReadPageCount-before.ReadPageCount)/count, float64(after.WrittenPageCount-before.WrittenPageCount)/count,
+		float64(after.WriteCallCount-before.WriteCallCount)/count, float64(after.LiveSize-before.LiveSize)/count, after.StallCount-before.StallCount)
 }
