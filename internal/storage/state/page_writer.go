@@ -27,8 +27,10 @@ type pageWriter struct {
 	pacer *pacer
 	// isAsynchronous lets batches be written while the next one is prepared.
 	isAsynchronous bool
-	inFlight       []*startedBatch
-	idleBuffers    [][]byte
+	// defersWrites is set if the page cache takes the writes of a background savepoint, so that the disk works only during a sync.
+	defersWrites bool
+	inFlight     []*startedBatch
+	idleBuffers  [][]byte
 	// batch divides buffer, which is aligned for direct I/O.
 	buffer []byte
 	batch  []vfs.Request
@@ -105,11 +107,15 @@ func (w *pageWriter) getMaxBatchCount() int {
 }
 
 func (w *pageWriter) isSyncDue() bool {
-	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= w.getMaxBatchCount()*maxUnsyncedWriteCount
+	maxWriteCount := w.getMaxBatchCount() * maxUnsyncedWriteCount
+	if w.overlapsSyncs() {
+		maxWriteCount = urgentBatchCount * maxUnsyncedWriteCount
+	}
+	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= maxWriteCount
 }
 
-// startSync returns a function that waits until the pages written so far are durable. While the
-// node is catching up, the sync starts in the background, and otherwise in that function.
+// startSync returns a function that waits until the pages written so far are durable. If
+// overlapsSyncs, the sync starts in the background, and otherwise in that function.
 func (w *pageWriter) startSync() (waitForSync func() error) {
 	err := cmp.Or(w.flushBatch(), w.waitForWrites(0))
 	if err != nil || w.unsyncedSize == 0 {
@@ -123,4 +129,7 @@ func (w *pageWriter) startSync() (waitForSync func() error) {
 	return waitForSync
 }
 
-func (w *pageWriter) overlapsSyncs() bool { return w.isAsynchronous && w.pacer.isCatchingUp.Load() }
+// overlapsSyncs reports whether the next pages are prepared during a sync. Otherwise the processor and the disk take turns.
+func (w *pageWriter) overlapsSyncs() bool {
+	return w.isAsynchronous && w.pacer.isCatchingUp.Load() || w.defersWrites && w.pacer.isUrgent()
+}

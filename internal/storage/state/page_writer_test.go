@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // writeScatteredPages writes like a savepoint, one request for each page.
@@ -51,4 +53,35 @@ func TestFailedAsynchronousWriteIsReportedBeforeTheSync(t *testing.T) {
 		fs.SetCapacity(memfs.Unlimited)
 		require.NoError(t, writeScatteredPages(store, pageCount))
 	}
+}
+
+// The power is lost at arbitrary points of the savepoint, which syncs while it writes the next pages.
+func TestUrgentBufferedSavepointSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	contents, keys := newBalances(200_000, 1)
+	fs, random := importModel(t, contents), newGenerator(1)
+	store := openTestStore(t, fs, Options{})
+	var writes []trie.Entry
+	for _, key := range keys[:40_000] {
+		writes = append(writes, trie.Entry{Key: key, Value: random.drawBytes(40)})
+	}
+	roots := []protocol.Hash{store.latest.Root()}
+	require.NoError(t, commitWrites(store, writes))
+	roots = append(roots, store.latest.Root())
+
+	result := make(chan error, 1)
+	go func() { result <- store.WriteSavepoint() }()
+	for isDone := false; !isDone; {
+		isDone = len(result) > 0
+		crashed := fs.Clone()
+		crashed.Crash(random.Uint64())
+		summary := requireIntact(t, crashed)
+		require.Equal(t, roots[summary.Height], summary.Root)
+		require.True(t, !isDone || summary.Height == 1)
+	}
+	require.NoError(t, <-result)
+	require.Greater(t, store.GetStatistics().WrittenPageCount, uint64(maxUnsyncedSize/pageSize))
+	require.NoError(t, store.Close())
+	store.latest.cacheUpdate.Wait()
+	requireNoPins(t, store)
 }

@@ -46,6 +46,7 @@ func (s *Store) replaceSavepoint(view *View, writeTrie func(writer *savepointWri
 	}
 	maps.Copy(writer.keptBranches, previous.discardedBranches)
 	writer.isAsynchronous = !s.options.HasManualSavepoints && s.pages.isDirect.Load()
+	writer.defersWrites = !s.options.HasManualSavepoints && !writer.isAsynchronous
 	defer writer.abandonNodes()
 	root := view.root.getFirstChild()
 	if err := writeTrie(&writer, &root); err != nil {
