@@ -15,11 +15,11 @@ import (
 
 // The floors of these limits are sized for full-size blocks.
 
-func (w *window) getBatchUnits() int {
+func (b *batching) getBatchUnits() int {
 	if release.Fault == "small-blocks" {
 		return 8
 	}
-	return w.getBatchUnitsWithoutFault()
+	return b.getBatchUnitsWithoutFault()
 }
 
 func (w *window) getSendLimit(layout *Layout, boost float64) int {
@@ -42,7 +42,7 @@ func (s *store) relayBatch(layout *Layout, held *heldBatch, priority sendqueue.P
 	case isOwn && release.Fault == "selective-owner":
 		effects = effect.SendTo(held.Batch, slices.DeleteFunc(slices.Clone(s.proposers), func(key protocol.PublicKey) bool { return key == s.self })...)
 	case isOwn && release.Fault == "equivocating-owner":
-		other, err := signBatch(s.config, held.BatchHeader, sigverify.AttachHints(append(slices.Clone(held.Transactions), held.Transactions[0])...))
+		other, err := signBatch(s.config, held.BatchHeader, wire.PackList(sigverify.AttachHints(append(slices.Clone(held.Transactions), held.Transactions[0])...), s.batching.getFormat()))
 		for index := int(held.Sequence % 2); err == nil && index < layout.validators.Len(); index += 2 {
 			if key := layout.getKey(uint16(index)); key != s.self {
 				effects.Send(other, key)
@@ -99,7 +99,7 @@ func (p *Plane) FinishHeight(now time.Duration, block Commit) effect.List {
 	for p.store.admitLane(target); target.ownership.unsettledUnits+maxBatchUnits < p.store.window.getReceiveLimit(layout)/2; {
 		junk.header.Sequence++
 		junk.header.Relays = layout.chooseRelays(uint16(selfIndex), junk.header.Sequence, p.config.Peers, func(protocol.PublicKey) bool { return false })
-		batch, _ := signBatch(&p.config, junk.header, junk.list)
+		batch, _ := signBatch(&p.config, junk.header, wire.PackList(junk.list, p.store.batching.getFormat()))
 		held := newHeldBatch(now, batch, p.config.Genesis)
 		held.isVerified, junk.header.Previous = true, held.hash
 		target.appendBatch(held)
