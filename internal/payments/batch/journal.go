@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
@@ -140,14 +141,7 @@ func (j *journal) applyRecord(record []byte) (err error) {
 	case recordSignedWithIDs:
 		err = j.applySigned(r, Encoding{IsRecorded: true, IsAccountExplicit: r.Bool()})
 	case recordReceipts:
-		group := client.ReadReceiptGroup(r)
-		for index := 0; index < len(group) && r.Err() == nil; index++ {
-			a := j.findAttempt(r, group[index].Body)
-			a.applyReceipt(group[index].Receipt)
-			if isElected, isDecided := j.isElected[a.nonce]; isDecided && !isElected && a.status == StatusPaid {
-				a.status = StatusPaidByApproval
-			}
-		}
+		j.applyReceipts(r)
 	case recordElection:
 		nonce := r.Uint64()
 		j.isElected[nonce] = r.Bool()
@@ -182,14 +176,38 @@ func (j *journal) applySigned(r *codec.Reader, encoding Encoding) error {
 	return j.checkOwner(genesis, account)
 }
 
-func (j *journal) findAttempt(r *codec.Reader, body protocol.Body) *attempt {
+func (j *journal) findAttempt(body protocol.Body) *attempt {
 	decoded, err := payment.Decode(body)
-	a := j.attemptsByKey[decoded.Key]
-	if err != nil || a == nil || a.nonce != body.Nonce {
-		r.Failf("receipt of transaction %s follows no record of its signing", body.ComputeID())
-		return &attempt{}
+	if a := j.attemptsByKey[decoded.Key]; err == nil && a != nil && a.nonce == body.Nonce {
+		return a
 	}
-	return a
+	return nil
+}
+
+// applyReceipts finds the attempts on all cores, because no further rows are sent meanwhile.
+func (j *journal) applyReceipts(r *codec.Reader) {
+	const minRangeSize = 256
+	group := client.ReadReceiptGroup(r)
+	if r.Err() != nil {
+		return
+	}
+	attempts := make([]*attempt, len(group))
+	_ = parallel.ForEachRange(len(group), minRangeSize, func(start, end int) error {
+		for index := start; index < end; index++ {
+			attempts[index] = j.findAttempt(group[index].Body)
+		}
+		return nil
+	})
+	for index, a := range attempts {
+		if a == nil {
+			r.Failf("receipt of transaction %s follows no record of its signing", group[index].Body.ComputeID())
+			return
+		}
+		a.applyReceipt(group[index].Receipt)
+		if isElected, isDecided := j.isElected[a.nonce]; isDecided && !isElected && a.status == StatusPaid {
+			a.status = StatusPaidByApproval
+		}
+	}
 }
 
 func (a *attempt) applyReceipt(receipt *protocol.Receipt) {
