@@ -6,6 +6,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from xml.etree import ElementTree
 
 REQUEST_TIMEOUT_SECONDS = 90
 REPEAT_DELAY_SECONDS = 0.5
@@ -24,9 +25,10 @@ class Bank:
         self.cursor = None
 
     def send_once(self, path, body):
-        """Returns the answer, or None if the request must be repeated."""
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
-        data = None if body is None else json.dumps(body).encode()
+        """Returns the answer, or None if the request must be repeated. A body of bytes is an ISO 20022 message."""
+        is_message = isinstance(body, bytes)
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/xml" if is_message else "application/json"}
+        data = body if is_message or body is None else json.dumps(body).encode()
         request = urllib.request.Request(self.url + path, data, headers)
         try:
             try:
@@ -36,6 +38,8 @@ class Bank:
             with response:
                 if response.status in (202, 429) or response.status >= 500:
                     return None
+                if response.headers.get_content_type() == "application/xml":
+                    return ElementTree.fromstring(response.read())
                 answer = json.load(response)
         except (OSError, http.client.HTTPException):
             return None

@@ -25,13 +25,13 @@ MAX_KILL_DELAY_SECONDS = 1.0
 class DemoBank(Bank):
     """A bank that runs its own gateway, and books the debits and credits of its feed."""
 
-    def __init__(self, network_directory, index, work_directory, kills_gateway):
+    def __init__(self, network_directory, index, work_directory, kills_gateway, flags=()):
         tokens_path = work_directory / f"clients-{index}.txt"
         token = subprocess.check_output(["nerova", "gateway", "token", "create", "--client-tokens", tokens_path, "core"], text=True)
         super().__init__(None, token.strip())
         self.command = [
             "nerova", "gateway", "--listen-address", "127.0.0.1:0", "--client-tokens", tokens_path,
-            "--home", network_directory / f"validator-{index}", "--key", network_directory / "keys" / f"account-{index}.key",
+            "--home", network_directory / f"validator-{index}", "--key", network_directory / "keys" / f"account-{index}.key", *flags,
         ]
         self.kills_gateway = kills_gateway
         self.events = []
@@ -114,11 +114,15 @@ def reconcile(name, bank, since, opening, expected_change):
     print(f"{name}: {statement['opening_balance']} + {statement['credits']} - {statement['debits']} = {statement['closing_balance']}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("network_directory", type=Path, help="the --directory of `nerova devnet up`")
     parser.add_argument("--kill", action="store_true", help="kill the gateway during every request, and repeat the request")
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments(__doc__)
     with tempfile.TemporaryDirectory() as work_directory, contextlib.ExitStack() as cleanup:
         banks = []
         for index in range(2):

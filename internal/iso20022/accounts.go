@@ -66,7 +66,7 @@ func ReadAccounts(input io.Reader) (*Accounts, error) {
 		case earlier.Address != address:
 			return fmt.Errorf("identifier %.40q has the address %s, and in an earlier row %s", identifier, address, earlier.Address)
 		}
-		return address.Validate()
+		return nil
 	})
 	if err == nil && len(accounts.parties) == 0 {
 		err = errors.New("the file has no row below its header")

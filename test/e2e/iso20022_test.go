@@ -8,6 +8,8 @@ import (
 	"math/big"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -174,7 +176,7 @@ func (g *messageGateway) requireReconciled(bic string, expected ...cashEntry) {
 func TestISO20022(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
-	require.Contains(t, p.requireExitCode(0, extractShellBlocks(t, "payments.md#Name")+extractShellBlocks(t, "iso20022.md")), "<TxSts>ACSC</TxSts>")
+	require.Contains(t, p.requireExitCode(0, extractShellBlocks(t, "payments.md#Name")+extractShellBlocks(t, "iso20022.md#Pay")), "<TxSts>ACSC</TxSts>")
 	p.runWithBanks("two banks", 10, checkInterbankFlow)
 	p.runWithBanks("interbank messages that must not pay", 12, checkInterbankRefusals)
 	p.runWithBanks("resent files", 14, checkResentFiles)
@@ -391,4 +393,16 @@ func TestISO20022IsPendingWhileTheNetworkIsHalted(t *testing.T) {
 		banks.requireReceived(30_00)
 		require.Equal(t, "996000", banks.getUnits(banks.payerAddress, 0))
 	})
+}
+
+func TestISO20022Example(t *testing.T) {
+	t.Parallel()
+	directory, commands := prepareDirectory(t), t.TempDir()
+	startDevnetUp(t, directory, "--validators", "2", "--block-interval-ms", "250")
+	require.NoError(t, os.Symlink(getReleasePath(latestRelease), filepath.Join(commands, "nerova")))
+	shell := exec.CommandContext(t.Context(), "sh", "-euc", strings.ReplaceAll(extractShellBlocks(t, "iso20022.md#Through"), ".devnet/local", directory))
+	shell.Dir, shell.Env = "../..", append(os.Environ(), "PATH="+commands+":"+os.Getenv("PATH"), "PYTHONDONTWRITEBYTECODE=1")
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, "statuses: ACSC, RJCT AC04, RJCT AB05\nreturn: ACSC\npayer: 10000000.00 - 70.00 = 9999930.00\npayee: 10000000.00 + 70.00 = 10000070.00\n", string(output))
 }
