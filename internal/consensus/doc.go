@@ -18,7 +18,10 @@
 //	    of more than one third of power.
 //	R7  Timeouts of a quorum open the next round. A prevote certificate opens
 //	    its own round.
+//	R8  Before the parent commits, vote only by R1 in round 0, for a child of
+//	    the block that was precommitted in round 0. That prevote uses up its
+//	    step, whichever parent commits.
 //
-// Safety rests on R1 to R4 alone. Which block is endorsed, and when a round
+// Safety rests on R1 to R4 and R8 alone. Which block is endorsed, and when a round
 // times out, are the caller's policy and affect only progress.
 package consensus

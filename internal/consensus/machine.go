@@ -88,7 +88,7 @@ func (m *Machine) NextEffect() (effect.Effect, bool) {
 // The machine locks now, and not when the signed prevote returns, because it may time out and vote in later rounds
 // meanwhile. Those votes must respect a precommit that is in the signing record, which a restart would send.
 func (m *Machine) LockAhead(prevote protocol.Ballot, selfIndex uint16) *protocol.Certificate {
-	isLastCast := prevote.Type == protocol.VotePrevote && m.isForHeight(prevote) && prevote.Round == m.round && m.step == protocol.VotePrevote
+	isLastCast := m.isVoting && prevote.Type == protocol.VotePrevote && m.isForHeight(prevote) && prevote.Round == m.round && m.step == protocol.VotePrevote
 	if !isLastCast || !m.canPrevote(prevote.BlockHash) || !m.canPrecommit() || slices.Contains(m.discarded, prevote.BlockHash) {
 		return nil
 	}
@@ -101,6 +101,19 @@ func (m *Machine) LockAhead(prevote protocol.Ballot, selfIndex uint16) *protocol
 		m.step, m.lock = protocol.VotePrecommit, &blockLock{Ballot: prevote}
 	}
 	return certificate
+}
+
+// PrevoteEarly applies R8 to round 0 before StartVoting, while the parent is not committed. The returned prevote counts
+// as cast, and no CastVote follows. Nothing else is cast before StartVoting: a precommit could decide the child of a block that loses.
+func (m *Machine) PrevoteEarly() (prevote protocol.Ballot, found bool) {
+	if m.isVoting || m.round != 0 || m.step != 0 {
+		return protocol.Ballot{}, false
+	}
+	blockHash, found := m.choosePrevote()
+	if found {
+		m.step = protocol.VotePrevote
+	}
+	return protocol.Ballot{Version: m.version, Height: m.height, Type: protocol.VotePrevote, BlockHash: blockHash}, found
 }
 
 // StartVoting resumes from the signing record: last is the latest ballot signed
@@ -327,22 +340,34 @@ func (m *Machine) applyVotingRules() {
 	if !m.isVoting {
 		return
 	}
+	blockHash, found := m.choosePrevote()
+	if !found {
+		return
+	}
+	if m.step < protocol.VotePrevote { // R1
+		m.castVote(protocol.VotePrevote, blockHash, nil)
+	}
+	if m.isRoundCertified() && m.canPrecommit() { // R3
+		m.lock = newBlockLock(m.highest)
+		m.castVote(protocol.VotePrecommit, blockHash, m.highest)
+	}
+}
+
+func (m *Machine) isRoundCertified() bool {
+	return m.highest != nil && m.highest.Ballot().Round == m.round
+}
+
+// choosePrevote returns the certified block of the current round or, without one, the first endorsed block that R2 permits.
+func (m *Machine) choosePrevote() (blockHash protocol.Hash, found bool) {
 	choices := m.endorsed
-	isRoundCertified := m.highest != nil && m.highest.Ballot().Round == m.round
-	if isRoundCertified {
+	if m.isRoundCertified() {
 		choices = []protocol.Hash{m.highest.Ballot().BlockHash}
 	}
 	index := slices.IndexFunc(choices, m.canPrevote)
 	if index < 0 {
-		return
+		return protocol.Hash{}, false
 	}
-	if m.step < protocol.VotePrevote { // R1
-		m.castVote(protocol.VotePrevote, choices[index], nil)
-	}
-	if isRoundCertified && m.canPrecommit() { // R3
-		m.lock = newBlockLock(m.highest)
-		m.castVote(protocol.VotePrecommit, choices[index], m.highest)
-	}
+	return choices[index], true
 }
 
 func (m *Machine) canPrevote(blockHash protocol.Hash) bool {

@@ -292,3 +292,23 @@ func TestBlockThatWasDiscardedBeforeVotingResumesNoLock(t *testing.T) {
 	f.Endorse(blockB)
 	f.requireEffects("enter 1", "prevote 1 B")
 }
+
+func TestEarlyPrevoteIsTheOnlyVoteUntilVotingStarts(t *testing.T) { // R8
+	f := newObserver(t, 1, 1, 1, 1)
+	f.Endorse(blockA)
+	_, found := f.PrevoteEarly()
+	require.False(t, found, "the block is not valid yet")
+	f.MarkValid(blockA)
+	f.MarkValid(blockB)
+	prevote, _ := f.PrevoteEarly()
+	require.Equal(t, newBallot(protocol.VotePrevote, 0, blockA), prevote)
+
+	f.addVotes(newBallot(protocol.VotePrevote, 0, blockB), 1, 2, 3)
+	_, found = f.PrevoteEarly()
+	require.False(t, found)
+	f.TimeOut()
+	f.requireEffects()
+
+	f.StartVoting(nil, nil)
+	f.requireEffects("precommit 0 B")
+}

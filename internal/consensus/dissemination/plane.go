@@ -59,6 +59,13 @@ type DataPlane interface {
 	IsBlockWithheld() bool
 }
 
+// OverlappingPlane is a DataPlane that can form and deliver a block of the next height before its parent commits.
+type OverlappingPlane interface {
+	DataPlane
+	// CloseNextBlock is CloseBlock for round 0 of a child of parent, an executed block of the current height.
+	CloseNextBlock(now, cutoffAt time.Duration, wallTimeMs uint64, parent *chain.Head) effect.List
+}
+
 // Height describes the height that is being decided.
 type Height struct {
 	Parent        *chain.Head
@@ -111,8 +118,10 @@ type SendingConditions struct {
 	IsDownloading bool
 }
 
-// Demand is an outline or a proposal of the current height whose payload is needed.
+// Demand is an outline or a proposal whose payload is needed.
 type Demand struct {
+	// Height is the current one or, for an OverlappingPlane, the next.
+	Height        uint64
 	Contents      wire.Contents
 	ProposerIndex uint16
 	// Proposal is nil for an outline.

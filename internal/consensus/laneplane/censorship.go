@@ -80,6 +80,10 @@ func (p *Plane) watchCensorship(now time.Duration, block dissemination.Committed
 	if now >= d.sampledAt+samplingInterval {
 		p.drawWatchedSamples(now, head.Header.Height)
 	}
+	if !isFirstRound {
+		// The standby's block holds the samples so far. The next block of a faulty region may be the last for over a second.
+		d.sampledAt = 0
+	}
 	if len(overdue) == 0 {
 		return nil
 	}

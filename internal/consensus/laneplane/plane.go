@@ -97,6 +97,9 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 	if p.next == nil || p.next.view != height.Current {
 		p.next = newHeightState(height.Current)
 	}
+	if closing := p.next.closing; closing != nil && closing.parentHash != height.Parent.Hash {
+		p.next.closing = nil // Its ranges skip those of a block that has lost.
+	}
 	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
 	p.blockLimit.beginHeight()
 	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
@@ -224,13 +227,17 @@ func (*Plane) AdvanceReceiving(time.Duration, bool) effect.List { return nil }
 
 // PullPayload implements dissemination.DataPlane.
 func (p *Plane) PullPayload(now time.Duration, demand dissemination.Demand) (hasArrived bool, effects effect.List) {
-	ranges, source := demand.Contents.Ranges, lanes.Source{Proposer: p.Current.At(int(demand.ProposerIndex)).Key()}
+	state := p.findHeightState(demand.Height)
+	ranges, source := demand.Contents.Ranges, lanes.Source{Proposer: state.view.At(int(demand.ProposerIndex)).Key()}
 	if proposal := demand.Proposal; proposal != nil {
 		if source.IsCopy = proposal.IsCopy; !proposal.IsCopy {
-			p.current.rangesByBlock[proposal.Vote.BlockHash], effects = ranges, p.sampleOverdue(proposal.Header)
+			state.rangesByBlock[proposal.Vote.BlockHash] = ranges
+		}
+		if !proposal.IsCopy && state == p.current {
+			effects = p.sampleOverdue(proposal.Header)
 		}
 	}
-	p.current.hasNamedRanges = p.current.hasNamedRanges || len(ranges) > 0
+	state.hasNamedRanges = state.hasNamedRanges || len(ranges) > 0
 	effects.Add(p.core.RequireRanges(now, source, ranges)...)
 	return p.core.CountReady(ranges, false) == len(ranges), effects
 }

@@ -1,12 +1,15 @@
 package laneplane
 
 import (
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/lanes"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -18,8 +21,9 @@ const (
 
 // closingBlock is this node's block of the current round, from its cutoff until its batches are verified.
 type closingBlock struct {
-	ranges wire.Ranges
-	timeMs uint64
+	parentHash protocol.Hash
+	ranges     wire.Ranges
+	timeMs     uint64
 	// excessUnits is what repeated ranges add beyond the block limit.
 	excessUnits int
 }
@@ -32,7 +36,19 @@ func (p *Plane) PrepareNextBlock(_, cutoffAt time.Duration) effect.List {
 
 // CloseBlock implements dissemination.DataPlane.
 func (p *Plane) CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effect.List {
-	state, effects := p.current, p.core.PublishEvidence(p.Current.OtherKeys())
+	return p.closeBlock(now, cutoffAt, wallTimeMs, p.Parent)
+}
+
+// CloseNextBlock implements dissemination.OverlappingPlane. If the ranges of parent are unknown, the block waits for its commit.
+func (p *Plane) CloseNextBlock(now, cutoffAt time.Duration, wallTimeMs uint64, parent *chain.Head) effect.List {
+	if _, isParentKnown := p.current.rangesByBlock[parent.Hash]; !isParentKnown {
+		return nil
+	}
+	return p.closeBlock(now, cutoffAt, wallTimeMs, parent)
+}
+
+func (p *Plane) closeBlock(now, cutoffAt time.Duration, wallTimeMs uint64, parent *chain.Head) effect.List {
+	state, effects := p.findHeightState(parent.Header.Height+1), p.core.PublishEvidence(p.Current.OtherKeys())
 	if state.cutoffAt = cutoffAt; state.closing == nil {
 		switch {
 		case now < cutoffAt-verificationLead:
@@ -42,19 +58,8 @@ func (p *Plane) CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effec
 		case state.hasFailedWithRanges && now < cutoffAt+maxReportWait && !p.hasMajorityReported():
 			return append(effects, effect.Wake{At: cutoffAt + maxReportWait})
 		}
-		limits := lanes.SelectionLimits{MaxUnits: p.blockLimit.getUnits(), Validators: p.Current.Validators(), RequiresReports: state.hasFailedWithRanges}
-		if !state.hasFailedWithRanges {
-			limits.Prefix = p.findOwnPrefix(now, state, p.Parent.Hash, &effects)
-		}
-		// After a second failure, the validators may have failed to execute those ranges.
-		if p.State.Round() == 1 && len(limits.Prefix) == 0 && state.executed.parentHash == p.Parent.Hash {
-			limits.Executed = state.executed.ranges
-		}
-		ranges, units := p.core.SelectRanges(limits)
-		state.closing = &closingBlock{ranges: ranges, timeMs: wallTimeMs}
-		if len(limits.Executed) > 0 {
-			state.closing.excessUnits = max(0, units-limits.MaxUnits)
-		}
+		ranges, excessUnits := p.selectRanges(now, state, parent, &effects)
+		state.closing = &closingBlock{parentHash: parent.Hash, ranges: ranges, timeMs: wallTimeMs, excessUnits: excessUnits}
 	}
 	effects.Add(p.core.RequireRanges(now, p.getOwnSource(), state.closing.ranges)...)
 	if payload, isVerified := p.FindPayload(wire.Contents{Ranges: state.closing.ranges}, true); isVerified {
@@ -62,6 +67,29 @@ func (p *Plane) CloseBlock(now, cutoffAt time.Duration, wallTimeMs uint64) effec
 		effects.Add(dissemination.Closed{Payload: payload.ExcludeInvalidSignatures().ExcludeRepeatedIDs(), TimeMs: state.closing.timeMs})
 	}
 	return effects
+}
+
+func (p *Plane) selectRanges(now time.Duration, state *heightState, parent *chain.Head, effects *effect.List) (ranges wire.Ranges, excessUnits int) {
+	limits := lanes.SelectionLimits{MaxUnits: p.blockLimit.getUnits(), Validators: state.view.Validators(), RequiresReports: state.hasFailedWithRanges}
+	if !state.hasFailedWithRanges {
+		limits.Prefix = p.findOwnPrefix(now, state, parent.Hash, effects)
+	}
+	if state == p.next {
+		limits.Parent = p.current.rangesByBlock[parent.Hash]
+		ranges, _ = p.core.SelectRanges(limits)
+		// A validator that has committed parent cannot resolve the ranges of a term that parent closes.
+		openTerms := lanes.ListTerms(parent.Header.TimeMs, state.view.Membership().ChangeCount)
+		return slices.DeleteFunc(ranges, func(named wire.Range) bool { return !slices.Contains(openTerms[:], named.Lane.Term) }), 0
+	}
+	// After a second failure, the validators may have failed to execute those ranges.
+	if p.State.Round() == 1 && len(limits.Prefix) == 0 && state.executed.parentHash == parent.Hash {
+		limits.Executed = state.executed.ranges
+	}
+	ranges, units := p.core.SelectRanges(limits)
+	if len(limits.Executed) > 0 {
+		excessUnits = max(0, units-limits.MaxUnits)
+	}
+	return ranges, excessUnits
 }
 
 func (p *Plane) getOwnSource() lanes.Source { return lanes.Source{Proposer: p.Current.Self().Key()} }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/network/wire"
@@ -10,6 +11,9 @@ import (
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/protocol"
 )
+
+// maxAssembledLag is about the time for which the data plane keeps the parts of a committed block.
+const maxAssembledLag = time.Second
 
 func (r *Replica) advanceDownloads() {
 	_, hasDecidedBlock := r.pipeline.FindCertified(r.machine.CommitCertificate())
@@ -32,7 +36,7 @@ func (r *Replica) advanceDownloads() {
 // isTrailing reports whether this node is near the network's height, and got no votes for the head from its collectors in time.
 func (r *Replica) isTrailing() bool {
 	wasHeadFetched := r.fetcher.WasHeadFetched() || r.parent != nil && r.parent.certificates.HasFetched()
-	return wasHeadFetched && !r.isDownloadingBlocks() && (r.current.RelaysFirstRound() || r.current.HasCollectors())
+	return wasHeadFetched && r.isNearNetwork() && (r.current.RelaysFirstRound() || r.current.HasCollectors())
 }
 
 // listClaimants returns the validators that claim to have committed the current height, the nearest first.
@@ -64,13 +68,26 @@ func (r *Replica) beginDownloadHeight() {
 // block then needs neither a second copy from its segments nor signature checks.
 func (r *Replica) isDownloadingBlocks() bool { return r.table.NetworkHeight() > r.current.Height() }
 
+// isNearNetwork reports whether the proposals that this node holds are worth assembling. Overlapping heights are so short that
+// the network makes several during one download, so a node that only downloaded would stay that far behind.
+func (r *Replica) isNearNetwork() bool {
+	if !r.canOverlap() {
+		return !r.isDownloadingBlocks()
+	}
+	return r.table.NetworkHeight() < r.current.Height()+uint64(max(1, maxAssembledLag/r.getBlockInterval()))
+}
+
 func (r *Replica) advanceComparison() {
 	r.perform(r.comparer.Advance(r.now(), r.computeBlockAge(r.head.Header.TimeMs)))
 }
 
 // handleBodyRequest answers with the status if the block is not in memory, so that a requester that is behind downloads it.
 func (r *Replica) handleBodyRequest(requester protocol.PublicKey, request wire.BodyRequest) {
-	if block := r.pipeline.FindBlock(request.Hash); block != nil {
+	block := r.pipeline.FindBlock(request.Hash)
+	if block == nil && r.child != nil {
+		block = r.child.pipeline.FindBlock(request.Hash)
+	}
+	if block != nil {
 		r.perform(r.server.ServeBody(r.now(), requester, block))
 	} else {
 		r.perform(r.table.SendStatus(requester))

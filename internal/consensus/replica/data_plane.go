@@ -83,7 +83,7 @@ func (r *Replica) advanceReceiving() {
 	r.perform(r.assembler.CancelObsolete())
 	if !r.isDownloadingBlocks() {
 		r.perform(r.plane.AdvanceReceiving(r.now(), r.pipeline.IsExecuting()))
-		if parent := r.pipeline.FindEarlyParent(); parent != nil {
+		if parent := r.pipeline.FindEarlyParent(); parent != nil && (r.child == nil || !r.child.pipeline.HasBlock()) {
 			cutoffAt := r.pacemaker.GetCutoff()
 			if parent.Header.Height > r.head.Header.Height {
 				cutoffAt = r.pacemaker.GetNextCutoff()

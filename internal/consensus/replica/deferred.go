@@ -18,6 +18,14 @@ const (
 	maxDeferredBulkSize = 64 << 20
 )
 
+// isEarly also keeps the bundles of the height after the next, whose early prevotes begin before the next one commits.
+func (r *Replica) isEarly(message wire.Message) bool {
+	if bundle, isBundle := message.(wire.Bundle); isBundle && r.canOverlap() && bundle.Height == r.next.Height()+1 {
+		return true
+	}
+	return isEarly(message, r.current.Height(), r.machine.Round())
+}
+
 // isEarly reports whether a message of consensus must wait for a later height or round than the current ones.
 func isEarly(message wire.Message, height uint64, round uint32) bool {
 	isAhead := func(messageHeight uint64, messageRound uint32) bool {

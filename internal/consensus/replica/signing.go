@@ -48,6 +48,8 @@ func (r *Replica) isBallotObsolete(ballot protocol.Ballot) bool {
 	switch {
 	case height == nil, !r.canSignAt(height):
 		return true
+	case height.current == r.next:
+		return !r.canSignEarly(r.child)
 	case height != r.heightState:
 		return !isVoteForBlock || ballot.BlockHash != r.head.Hash
 	}
@@ -118,10 +120,19 @@ func (r *Replica) releaseSignature(entry signing.Entry, storedLock *protocol.Cer
 		return
 	}
 	vote := protocol.Vote{Ballot: entry.Ballot, ValidatorIndex: uint16(height.current.SelfIndex()), Signature: entry.Signature}
+	switch {
+	case entry.Early != nil && entry.Early.ParentHash != height.head.Hash:
+		return // The block has become an orphan.
+	case height.current == r.next:
+		if r.canSignEarly(r.child) {
+			r.sendEarlyBallot(r.child, entry, vote)
+		}
+		return
+	}
 	switch message := entry.Message.(type) {
 	case wire.Proposal:
 		if message.Vote = vote; height == r.heightState && vote.Round == r.machine.Round() {
-			r.sendProposal(message)
+			r.sendProposal(height, message)
 		}
 	case wire.Vote:
 		if message.Vote = vote; height == r.heightState {

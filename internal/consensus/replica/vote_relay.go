@@ -16,6 +16,10 @@ func (r *Replica) advanceVoteRelay() {
 	if r.parent != nil {
 		r.perform(r.parent.exchange.AdvanceCollector(r.now()))
 	}
+	if r.child != nil {
+		r.perform(r.child.exchange.AdvanceSubscription(r.now()))
+		r.perform(r.child.exchange.AdvanceCollector(r.now()))
+	}
 	r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetScheduledCutoff()))
 }
 
@@ -49,11 +53,11 @@ func (r *Replica) handleVoteRequest(sender *peers.Peer, request wire.VoteRequest
 // handleVotes stops at the first part that does not count, which bounds the cost of a false reply.
 func (r *Replica) handleVotes(sender *peers.Peer, reply wire.Votes) {
 	copies, isValid := r.exchange.HandleReply(sender, reply)
-	r.addCopies(r.exchange, copies)
+	r.addCopies(r.heightState, copies)
 	for _, proposal := range reply.Proposals {
 		signer, found := r.exchange.FindSigner(proposal.Vote)
-		if !isValid || r.isStopped() || isEarly(proposal, r.current.Height(), r.machine.Round()) ||
-			!found || signer == r.table.Self() || !r.addVote(signer, proposal.Vote, proposal.Certificate) {
+		if !isValid || r.isStopped() || r.isEarly(proposal) ||
+			!found || signer == r.table.Self() || !r.addVote(r.heightState, signer, proposal.Vote, proposal.Certificate) {
 			return
 		}
 		r.recordLastVote(signer, proposal.Vote)
@@ -64,38 +68,42 @@ func (r *Replica) handleVotes(sender *peers.Peer, reply wire.Votes) {
 }
 
 func (r *Replica) handleBundle(sender *peers.Peer, bundle wire.Bundle) {
-	exchange := r.exchange
-	if height := r.findHeight(bundle.Height); height != nil {
-		exchange = height.exchange
-	} else if bundle.Height < r.current.Height() && bundle.Stage == wire.BundleSubscribe {
-		r.perform(r.table.SendStatus(sender.Key()))
+	height := r.findHeight(bundle.Height)
+	if height == nil {
+		if bundle.Height < r.current.Height() && bundle.Stage == wire.BundleSubscribe {
+			r.perform(r.table.SendStatus(sender.Key()))
+		}
+		return
 	}
-	copies, effects := exchange.HandleBundle(r.now(), sender, bundle)
+	copies, effects := height.exchange.HandleBundle(r.now(), sender, bundle)
 	r.perform(effects)
 	now := r.now()
 	for _, verified := range copies.Votes {
-		signer, _ := exchange.FindSigner(verified.Vote())
+		signer, _ := height.exchange.FindSigner(verified.Vote())
 		// A vote is late only if the time for which its collector may have held it does not explain that.
 		r.traceVoteAt(max(now-copies.MaxHoldDuration, 1), signer, verified.Vote())
 		r.table.RecordMessage(now, signer.Key())
 	}
-	r.addCopies(exchange, copies)
+	r.addCopies(height, copies)
 }
 
 // addCopies counts the statements that a third validator supplied. Those of the parent height only show who is live.
-func (r *Replica) addCopies(exchange *voting.Exchange, copies voting.Copies) {
-	isCurrent := exchange == r.exchange
-	if isCurrent && copies.Certificate != nil {
-		r.machine.AddCertificate(copies.Certificate)
+func (r *Replica) addCopies(height *heightState, copies voting.Copies) {
+	exchange, isOpen := height.exchange, height != r.parent
+	if isOpen && copies.Certificate != nil {
+		height.machine.AddCertificate(copies.Certificate)
 		r.requestAdvance()
 	}
 	for _, verified := range copies.Votes {
 		signer, _ := exchange.FindSigner(verified.Vote())
-		if r.recordLastVote(signer, verified.Vote()); isCurrent {
-			r.machine.AddVote(verified)
+		if r.recordLastVote(signer, verified.Vote()); isOpen {
+			height.machine.AddVote(verified)
 		}
 	}
-	if r.perform(exchange.AdvanceCollector(r.now())); isCurrent {
+	r.perform(exchange.AdvanceCollector(r.now()))
+	if height.current == r.next {
+		r.traceCertificates(height)
+	} else if height == r.heightState {
 		r.performMachineEffects()
 		for _, notice := range copies.Notices {
 			r.handleNotice(r.current.At(int(notice.ValidatorIndex)), notice.Statement)

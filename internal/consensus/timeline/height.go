@@ -38,6 +38,14 @@ type heightRecord struct {
 	workUs [len(workStages)]uint32
 }
 
+// start has no effect on a height that has begun early.
+func (h *heightRecord) start(now time.Duration, wallTime time.Time) {
+	if h.startedAt == 0 {
+		h.startedAt, h.startedAtMs = now, float64(wallTime.UnixMicro())/1000
+		h.enterRound(now, 0)
+	}
+}
+
 func (h *heightRecord) searchRound(number uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(h.rounds, number, func(r *roundRecord, number uint32) int { return cmp.Compare(r.number, number) })
 }

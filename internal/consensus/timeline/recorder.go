@@ -52,14 +52,20 @@ func NewRecorder(selfKey protocol.PublicKey, now time.Duration, wallTime time.Ti
 
 func (r *Recorder) beginHeight(now time.Duration, wallTime time.Time, head Head) {
 	current := r.heights[len(r.heights)-1]
-	current.startedAt, current.startedAtMs = now, float64(wallTime.UnixMicro())/1000
-	current.enterRound(now, 0)
+	current.start(now, wallTime)
 	// Equal sets must share their memory, which the size of a height does not include.
 	next := &heightRecord{number: current.number + 1, validators: current.validators}
 	if head.NextValidators.Hash() != current.validators.Hash() {
 		next.validators, next.hasNewValidators = head.NextValidators, true
 	}
 	r.heights = append(r.heights, next)
+}
+
+// BeginNextHeight records that the node begins the next height before the current one commits.
+func (r *Recorder) BeginNextHeight(now time.Duration, wallTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.heights[len(r.heights)-1].start(now, wallTime)
 }
 
 func (r *Recorder) getCurrent() *heightRecord { return r.heights[len(r.heights)-2] }

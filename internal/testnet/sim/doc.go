@@ -14,6 +14,8 @@
 //     respects its lock, across restarts.
 //   - durable_vote: signing record, parent, body and lock would survive a power loss as the vote
 //     leaves (sampled).
+//   - overlap: before its parent commits, a validator sends only the proposal and the prevote of
+//     round 0, for a child of the block that it precommitted in round 0, which is no transition.
 //   - readiness: without a prevote certificate, a validator confirms only a version that it runs.
 //   - execution, receipts, conservation: a correct build reproduces every header; acknowledged
 //     results match it; balances keep their sum.

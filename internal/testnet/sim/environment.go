@@ -100,6 +100,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 		}
 		s.checkVote(p, vote)
 	}
+	s.checkEarlyVotes(p, message)
 	if outline, isOutline := message.(wire.Outline); isOutline {
 		p.ownOutlineCount = int(outline.TransactionCount)
 	}

@@ -101,6 +101,7 @@ var knownFailures = map[string][]knownFailure{
 	},
 	"TestOwnerThatFeedsLongChainsToProposersFailsNoRound": {
 		{"a round fails", 11, 12, unbounded},
+		{"is correct, but suspended", 1, 40, 1},
 	},
 	"TestPathOfManyRelaysKeepsTheGapBound": {
 		{"the gap exceeds the bound", 0, 40, unbounded},

@@ -19,6 +19,8 @@ type plan struct {
 	blockInterval         time.Duration
 	// intervalChangeCount is how often governance changes blockInterval.
 	intervalChangeCount int
+	// submissionGap, unless it is zero, replaces meanSubmissionGap.
+	submissionGap time.Duration
 	// maxClockError bounds the offset of a clock without a fault.
 	maxClockError time.Duration
 

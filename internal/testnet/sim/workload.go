@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -63,7 +64,7 @@ type workload struct {
 
 func (s *simulation) scheduleWorkload() {
 	r := s.getStream("arrival")
-	for submitAt := time.Duration(0); submitAt < s.plan.faultsEndAt; submitAt += r.drawDuration(0, 2*meanSubmissionGap) {
+	for submitAt := time.Duration(0); submitAt < s.plan.faultsEndAt; submitAt += r.drawDuration(0, 2*cmp.Or(s.plan.submissionGap, meanSubmissionGap)) {
 		s.scheduleAt(submitAt, s.submitPayment)
 	}
 	if s.plan.hasBurst {

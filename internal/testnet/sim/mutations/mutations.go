@@ -12,6 +12,16 @@ var scenarioByMutation = map[string]string{
 	"takeover_without_quorum":         "TestRolesStayWhileNoSwitchWouldHelp",
 	"signal_ignores_partner":          "TestPairSignalsOnlyWhatBothNodesSupport",
 
+	"precommit_before_parent_commits":  "TestHeightsOverlapWhileAHeightOutlastsTheInterval",
+	"early_prevote_forgotten":          "TestEarlyPrevoteOccupiesItsStepAfterTheCommit",
+	"overlap_across_transition":        "TestHeightsAreSerialAcrossChangesOfTheSet",
+	"orphan_adopted":                   "TestOrphanCostsNoTimeoutAndNoPayment",
+	"orphan_awaits_deadline":           "TestOrphanCostsNoTimeoutAndNoPayment",
+	"invented_parent_excuses_proposer": "TestProposerThatInventsParentsIsSuspended",
+	"early_ballot_proves_parent":       "TestEarlyPrevotesKeepNoRestartedValidatorFromVoting",
+	"pending_parent_replayed":          "TestForgedEarlyProposalsCommitNothingInvalid",
+	"early_prevote_despite_censorship": "TestRegionThatProposesEarlyCensorsForSecondsAtMost",
+
 	"certificate_needs_no_support":        "TestLateSupportDoesNotSplitTheLeaderlessRound",
 	"late_precommit_counts_alone":         "TestLateSupportDoesNotSplitTheLeaderlessRound",
 	"second_supporter_ignored":            "TestLateSupportDoesNotSplitTheLeaderlessRound",
@@ -39,6 +49,24 @@ var mutations = []mutation{
 	{"restored_signer_unnoticed", "internal/consensus/standby/poll.go", "return !state.Covers(ballot)", "return false"},
 	{"takeover_without_quorum", "internal/consensus/standby/takeover.go", "holder.IsCutOff && s.reachesQuorum()", "holder.IsCutOff"},
 	{"signal_ignores_partner", "internal/consensus/standby/note.go", "len(theirs) == 0 ||", "true ||"},
+	{"precommit_before_parent_commits", "internal/consensus/replica/early_ballots.go", "	if prevote, found := child.machine.PrevoteEarly(); found {",
+		`	if lock := child.machine.HighestCertificate(); lock != nil && child.hasSigned && !child.machine.IsVoting() {
+		precommit := lock.Ballot()
+		precommit.Type = protocol.VotePrecommit
+		child.machine.StartVoting(&precommit, lock)
+		r.requestEarlySignature(child, signing.Entry{Ballot: precommit, Lock: new(lock.Certificate()), Message: wire.Vote{}})
+	}
+	if prevote, found := child.machine.PrevoteEarly(); found {`},
+	{"early_prevote_forgotten", "internal/consensus/replica/child.go",
+		"r.machine.StartVoting(nil, nil)", "r.machine.StartVoting(&protocol.Ballot{}, nil)"},
+	{"overlap_across_transition", "internal/consensus/replica/child.go", "!isUnchanged {", "!isUnchanged && false {"},
+	{"orphan_adopted", "internal/consensus/replica/child.go", "child.head.Hash != head.Hash", "false"},
+	{"orphan_awaits_deadline", "internal/consensus/replica/orphans.go", "r.machine.Round() == 0 &&", "false &&"},
+	{"invented_parent_excuses_proposer", "internal/consensus/replica/orphans.go",
+		"slices.Contains(r.lostParents, proposed.Header.ParentHash)", "!slices.Contains([]protocol.Hash{r.head.Hash}, proposed.Header.ParentHash)"},
+	{"early_ballot_proves_parent", "internal/consensus/peers/table.go", "ballot.GetProvenHeight()", "max(ballot.Height, 1)-1"},
+	{"pending_parent_replayed", "internal/storage/chain/pending_head.go", "b.containsID(id) {", "false {"},
+	{"early_prevote_despite_censorship", "internal/consensus/replica/child.go", " || r.plane.GetStatus().IsCensored", ""},
 	{"certificate_needs_no_support", "internal/consensus/pacemaker/leaderless.go",
 		"return p.version >= firstOwnVersion &&", "return false &&"},
 	{"late_precommit_counts_alone", "internal/consensus/pacemaker/leaderless.go",

@@ -32,6 +32,7 @@ var (
 	relaysFirstRound = flag.Bool("relays", false, "send the votes of round 0 through collectors, as sets with short blocks do")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
 	hasShortBlocks   = flag.Bool("short-blocks", false, "add preferred regions, block intervals from 100 ms and changes of the interval")
+	hasOverlap       = flag.Bool("overlap", false, "like --short-blocks, with the load and the distances at which most heights overlap")
 	failsFast        = flag.Bool("fail-fast", false, "stop at the first violation")
 	isTraced         = flag.Bool("trace", false, "print faults, commits and node logs to standard error")
 	tracesMessages   = flag.Bool("trace-messages", false, "like --trace, with every sent message")
@@ -101,7 +102,7 @@ func startWorkers(ctx context.Context) <-chan sim.Result {
 	for range *workerCount {
 		workers.Go(func() {
 			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, RelaysFirstRound: *relaysFirstRound, HasRemoteKeys: *hasRemoteKeys, TracesMessages: *tracesMessages}
-			options.HasShortBlocks = *hasShortBlocks
+			options.HasShortBlocks, options.HasOverlap = *hasShortBlocks, *hasOverlap
 			if *isTraced || *tracesMessages {
 				options.Trace = os.Stderr
 			}
