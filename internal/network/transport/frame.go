@@ -22,11 +22,15 @@ const (
 	// frameActivation says that its sender is no longer a standby. framePartner holds the address of the other node with its key.
 	frameActivation frameType = 6
 	framePartner    frameType = 7
+	// framePadding is queued and limited like a message, and its receiver discards it.
+	framePadding frameType = 8
 )
+
+func (t frameType) isControl() bool { return t != frameMessage && t != framePadding }
 
 const (
 	frameHeaderBytes = 6
-	// maxControlBytes limits the payload of every frame type but frameMessage.
+	// maxControlBytes limits the payload of a control frame.
 	maxControlBytes = 256
 
 	// A declared length reserves at most initialPayloadBytes. The buffer grows
@@ -61,7 +65,7 @@ func readFrame(reader io.Reader, maxMessageBytes int) (frame, error) {
 		return frame{}, err
 	}
 	maxLength := maxControlBytes
-	if frameType(header[0]) == frameMessage {
+	if !frameType(header[0]).isControl() {
 		maxLength = maxMessageBytes
 	}
 	length := binary.BigEndian.Uint32(header[2:])

@@ -176,6 +176,7 @@ func (t *Transport) installSession(p *peerState, s *session) {
 	isParked := s.isParked()
 	if isParked {
 		t.parkSession(s)
+		t.sendPadding(s)
 	} else {
 		t.sessions[p.key] = s
 	}

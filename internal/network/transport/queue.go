@@ -15,6 +15,8 @@ type Message struct {
 	IsExpendable bool
 	// Label, unless it is nil, identifies the message to CancelMessages.
 	Label any
+	// isPadding selects framePadding.
+	isPadding bool
 }
 
 // queuedFrame is a frame in the scheduler. A control frame holds only its type until it is written.
@@ -55,6 +57,9 @@ func (q *sendQueue) pushMessage(message Message) bool {
 	q.budget.byteCount.Add(int64(byteCount - q.byteCount))
 	q.byteCount = byteCount
 	queued := queuedFrame{frame: frame{frameType: frameMessage, kind: message.Kind, payload: message.Payload}, lane: q.lane, label: message.Label}
+	if message.isPadding {
+		queued.frameType = framePadding
+	}
 	u.pushFrame(q.writer, queued, message.Priority)
 	return true
 }

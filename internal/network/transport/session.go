@@ -111,6 +111,8 @@ func (s *session) readConnection(lane Lane, t *Transport) error {
 			return err
 		}
 		switch {
+		case f.frameType == framePadding:
+			s.counters[lane].received.addMessage(f.payload)
 		case f.frameType == frameMessage:
 			if !s.awaitHandler() {
 				return s.ctx.Err()

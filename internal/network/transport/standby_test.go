@@ -129,3 +129,21 @@ func TestFollowerStaysWithItsNodeAndThenFindsThePartner(t *testing.T) {
 	follower.waitForChanges(standby, true, false, true)
 	standby.waitForChanges(follower, true)
 }
+
+func TestParkedSessionIsPaddedInBothDirectionsAndNoHandlerSeesThat(t *testing.T) {
+	t.Parallel()
+	active, standby, peer := startPairAndPeer(t)
+	for _, node := range []*testNode{standby, peer} {
+		waitUntil(t, func() bool {
+			statistics := node.GetStatistics()
+			return min(statistics[LaneBulk].ReceivedBytes, statistics[LaneSync].ReceivedBytes) >= maxPaddingBytes
+		})
+	}
+	require.Zero(t, active.GetStatistics()[LaneBulk].ReceivedBytes)
+
+	active.SetRole(RoleStandby)
+	standby.SetRole(RoleActive)
+	peer.waitForChanges(standby, true, false, true)
+	standby.waitForChanges(peer, true)
+	requireTraffic(t, standby, peer)
+}

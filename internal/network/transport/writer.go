@@ -72,7 +72,7 @@ func (w *writer) dropFrames() {
 }
 
 func (w *writer) releaseFrame(f queuedFrame, isSent bool) {
-	if f.frameType != frameMessage {
+	if f.frameType.isControl() {
 		return
 	}
 	if q := &w.queues[f.lane]; isSent {
@@ -123,7 +123,7 @@ func (w *writer) writeWhileGranted() {
 func (w *writer) takeChunks() []frameChunk {
 	chunks := w.uplink.scheduler.Take(&w.flow)
 	for index := range chunks {
-		if chunk := &chunks[index]; chunk.Value.frameType != frameMessage {
+		if chunk := &chunks[index]; chunk.Value.frameType.isControl() {
 			chunk.Value.payload = w.controls[chunk.Value.frameType]
 			chunk.Size = chunk.Value.getSize()
 			chunk.End = chunk.Size
