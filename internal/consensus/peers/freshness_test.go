@@ -235,3 +235,23 @@ func TestFollowerWithALeaseMayTrailByAFewShortBlocks(t *testing.T) {
 		require.Equal(t, test.expectedMode, availability.Mode, "%+v", test)
 	}
 }
+
+func TestEarlyPrevoteAcknowledgesOnlyVotesAtItsOwnParent(t *testing.T) {
+	n := newProbedNode(t, 0, 6, 1, 2, 3)
+	n.table.RecordVote(n.getPeer(1), protocol.Ballot{Type: protocol.VotePrevote, Height: 11})
+	n.table.RecordVote(n.getPeer(2), protocol.Ballot{Type: protocol.VotePrecommit, Height: 10})
+	require.Equal(t, wire.Bitmap{0b10}, n.PrepareEarlyPrevote(n.now, 0))
+}
+
+func TestEarlyAcknowledgementsDateTheParentOnceItCommits(t *testing.T) {
+	n := newProbedNode(t, 0, 6, 1, 2, 3)
+	n.PreparePrevote(n.now, 0)
+	n.now += time.Second
+	n.PreparePrevote(n.now, 0) // The signer may already hold the first prevote of this height.
+	for _, index := range []int{1, 2} {
+		n.HandleAcknowledgements(n.now, n.getPeer(index), 12, wire.Bitmap{0b1111})
+	}
+	require.Zero(t, n.getRemainingTime(0), "the senders may have committed height 11")
+	n.commitHeight(11)
+	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
+}

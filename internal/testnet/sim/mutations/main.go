@@ -88,14 +88,14 @@ func (m mutation) readMutatedSource(rootDirectory string) ([]byte, error) {
 	return []byte(strings.Replace(string(source), m.original, m.replacement, 1)), nil
 }
 
-// runScenario requires that testName, a test of the simulator, the replica or the signer, fails with the mutation.
+// runScenario requires that testName, a test of the simulator, a consensus package or the signer, fails with the mutation.
 func (m mutation) runScenario(directory, testName string) error {
 	overlayPath, err := m.writeOverlay(directory)
 	if err != nil {
 		return err
 	}
-	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "-run=^"+testName+"$",
-		"./internal/testnet/sim", "./internal/consensus/replica", "./internal/storage/signer").CombinedOutput()
+	output, err := exec.Command("go", "test", "-vet=off", "-timeout=3m", "-overlay="+overlayPath, "-run=^"+testName+"$",
+		"./internal/testnet/sim", "./internal/consensus/...", "./internal/storage/signer").CombinedOutput()
 	if !strings.Contains(string(output), "--- FAIL: "+testName) {
 		return errors.Join(fmt.Errorf("%s: %s did not fail: %s", m.name, testName, output), err)
 	}
