@@ -2,7 +2,7 @@
 
 ## Problem
 
-Heights are serial, so 150 validators in five regions commit at most four blocks a second. The plan for version 6 lets a validator that has precommitted block B at height h sign the proposal and prevote of round 0 at h+1 for a child of B. That breaks two assumptions of the signer, the fence and the restore detectors: ballots are signed in ballot order, and a ballot proves that its parent committed. A standby node that shares the signer arrives in the same release. None of this has code yet.
+Heights are serial, so 150 validators in five regions commit at most four blocks a second. The plan for version 6 lets a validator that has precommitted block B at height h sign the proposal and prevote of round 0 at h+1 for a child of B. That breaks two assumptions of the signer, the fence and the restore detectors: ballots are signed in ballot order, and a ballot proves that its parent committed. A standby node that shares the signer arrives in the same release. None of this had code yet, and "today" below means that time; [early-ballots](early-ballots.md) has the signer that followed.
 
 ## The models
 
@@ -10,7 +10,7 @@ One model of two full heights with a standby would not finish, so the argument h
 
 | Model | Shows | States |
 |---|---|---|
-| `takeover.pml` | A signer with two nodes, crashes, restores and fences signs like one correct validator at both heights. | 185,000 |
+| `takeover.pml` | A signer with two nodes, crashes, restores and fences signs like one correct validator at both heights. | 416,000 |
 | `overlap_parent.pml` | Such validators commit one block at h, and no child of another block. | 9.6 million |
 | `overlap_child.pml` | Given one block at h, they commit one child of it. | 8.4 million |
 | `progress.pml -DOVERLAP`, `-DORPHAN` | Both heights still commit by the leaderless round. | 840,000; 450,000 |

@@ -48,5 +48,4 @@ The figures for single requests are from three runs of `go test -bench . ./inter
 
 - The signer trusts its node for the height of a fence, as the embedded one does.
 - A signer of an earlier release refuses a new hash domain, so a release that adds one needs the signer upgraded first. The node treats the refusal as an outage of that message.
-- Early ballots of overlapping heights are not implemented.
 - The transfers' steps are interrupted in tests between steps, on a real file system. Only the record and the revocation are tested with a power loss at each operation.

@@ -34,10 +34,26 @@ Five validators, each a pair, ran in five regions on one machine, with the refer
 
 Four validators on loopback went from version 5 to 6 through their standbys with no missed vote at 1,000 tx/s. A run at 3,000 tx/s on three cores reported one, whose logs were not kept. The runner then restarted the old node before it had read its last timelines, which can hide a precommit. It now waits, and two further runs missed none.
 
-Short blocks miss the aim. The roles change within 5 ms of a grant, and about 0.25 s after a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. We suspect TCP's slow start, and did not measure that apart. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
+Short blocks missed the aim in those runs. The roles change within 5 ms of a grant, and about 0.25 s after a kill, but the successor then needs 1 to 3 s for its first blocks. It lacks the data that was streamed before the switch, and pulls it over connections that have carried only pings. The simulator, with a light load on lanes, misses 0, 3 and 12 votes in 32 promotions at 1 s, 250 ms and 100 ms, and none without promotions.
+
+### Slow start
+
+The cause was TCP's slow start. A larger initial window, set on each host's route, removed most of the misses without any change to the node. So both ends of a parked session now send padding once: 4 MiB divided among the validators, at most 512 KiB, on the connections for batches and for blocks. The same five pairs ran 250 ms blocks with overlapping heights at 10,000 tx/s for 24 s, in which each was promoted, or killed, once. The machine had a load average of 26 to 47 on 32 cores, and the variants alternated.
+
+| Variant | `missed_votes` with promotions | p99 | With kills | p99 |
+|---|---|---|---|---|
+| Before | 2, 1, 0, 0, 7 | 1.15 s | 2, 1, 5, 5, 2 | 1.31 s |
+| Before, again | 0, 1, 0, 0, 7 | 1.24 s | 5, 3, 5, 4, 7 | 1.02 s |
+| An initial window of 400 packets | 0, 0, 0, 0, 3 | 0.94 s | 2, 3, 4, 2, 3 | 0.81 s |
+| Padding | 0, 0, 0, 0, 0 | 0.75 s | 0, 2, 2, 2, 3 | 0.89 s |
+| Padding, again | 0, 0, 0, 0, 0 | 0.93 s | 2, 2, 2, 1, 3 | 0.98 s |
+| Padding, 100 ms blocks | 0, 1, 1, 0, 1 | 0.85 s | | |
+
+Each standby had parked its sessions less than 35 s before its switch. We did not measure whether a window lasts for hours, or under another algorithm than BBR. Above 128 validators a share is too small to send.
 
 ## Wrong guesses
 
+- We blamed the misses at short blocks on a standby that downloads blocks instead of executing proposals. It still does, and pulls the missing batches in time once its connections have a window.
 - We expected that a standby must execute proposals to vote at the next height. With 1 s blocks, it downloads and executes a block long before the next cutoff.
 - The first availability that outlasted a switch was taken at the switch. But the peers close the old node's sessions before it hears of the grant, so it had already refused clients.
 - A report of a duplicate key that waited for its poll could arrive after the session had opened, and then never ended. One of 96 random schedules found it.
@@ -46,7 +62,7 @@ Short blocks miss the aim. The roles change within 5 ms of a grant, and about 0.
 
 ## Open
 
-- For short blocks, the active node could mirror its shards and batches to the standby during a handover, and the standby replay them into its new replica. After a crash, only warmer connections would help.
+- For blocks of 100 ms, the active node could mirror its shards and batches to the standby during a handover, and the standby replay them into its new replica.
 - The standby has no source but its partner, so it lags while their link is down, and the active node's downloads cost it uplink if that is paced.
 - A takeover for a lost network needs a quorum of parked sessions, so validators of release 6.
 - The general random schedules have no pairs, because their checks of liveness count hosts. `TestPairsSurviveRandomFaults` has its own, without Byzantine validators, and restores the signer only in ways that it detects.
