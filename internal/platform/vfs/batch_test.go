@@ -6,10 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,4 +63,31 @@ func TestBatchesTransferEveryRequestAndReportErrors(t *testing.T) {
 			}
 		})
 	}
+}
+
+// More batches than cores poll for their completions.
+func TestManyConcurrentDirectBatchesReadTheirOwnPages(t *testing.T) {
+	const pageCount = 64
+	file, err := OS.Open(filepath.Join(t.TempDir(), "pages"), CreateOrTruncate)
+	require.NoError(t, err)
+	defer file.Close()
+	EnableDirectIO(file)
+	contents := NewAlignedBuffer(2 * pageCount * DirectAlignment)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
+	require.NoError(t, WriteDurably(file, contents, 0))
+	var readers sync.WaitGroup
+	for range 4 * runtime.NumCPU() {
+		readers.Go(func() {
+			var requests []Request
+			for page := range int64(pageCount) {
+				requests = append(requests, Request{Buffer: NewAlignedBuffer(DirectAlignment), Offset: 2 * page * DirectAlignment})
+			}
+			ReadBatch(file, requests)
+			for _, request := range requests {
+				assert.NoError(t, request.Err)
+				assert.True(t, bytes.Equal(contents[request.Offset:][:DirectAlignment], request.Buffer), "offset %d", request.Offset)
+			}
+		})
+	}
+	readers.Wait()
 }

@@ -4,18 +4,24 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nerova.example/ledger/internal/platform/parallel"
 )
 
 // This file uses the kernel's native AIO, because container runtimes refuse io_uring by default.
 const (
 	aioQueueDepth = 256
 	// maxAIOQueueCount bounds the concurrent batches of a process. Further ones wait.
-	maxAIOQueueCount = 48
+	maxAIOQueueCount = 104
 	aioReadVector    = 7
 	aioWriteVector   = 8
+	// A polling batch sleeps for minPollInterval, plus 1/pollDivisor of the time that it has waited.
+	minPollInterval = 500 * time.Microsecond
+	pollDivisor     = 8
 )
 
 // aioControlBlock is struct iocb of linux/aio_abi.h.
@@ -138,11 +144,18 @@ func (q *aioQueue) submitBlocks(blockCount int) int {
 
 // waitForEvents returns how many of the pending requests transferred all their bytes.
 //
+// A goroutine in a blocking system call keeps its processor for up to 20 ms, until the runtime
+// notices. With more batches than cores, they would occupy every processor, so they poll instead.
+//
 //nolint:gosec // System call arguments.
 func (q *aioQueue) waitForEvents(pendingCount int) (completeCount int) {
-	for pendingCount > 0 {
+	for startedAt := time.Now(); pendingCount > 0; {
+		minCount := pendingCount
+		if len(runningBatches) > parallel.WorkerCount() {
+			minCount = 0
+		}
 		count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context,
-			uintptr(pendingCount), uintptr(pendingCount), uintptr(unsafe.Pointer(&q.events)), 0, 0)
+			uintptr(minCount), uintptr(pendingCount), uintptr(unsafe.Pointer(&q.events)), 0, 0)
 		if errno == unix.EINTR {
 			continue
 		} else if errno != 0 {
@@ -153,7 +166,9 @@ func (q *aioQueue) waitForEvents(pendingCount int) (completeCount int) {
 				completeCount++
 			}
 		}
-		pendingCount -= int(count)
+		if pendingCount -= int(count); pendingCount > 0 && minCount == 0 {
+			time.Sleep(minPollInterval + time.Since(startedAt)/pollDivisor)
+		}
 	}
 	return completeCount
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +15,10 @@ import (
 // The goroutines of these walks compete with the event loop, so only a node that is catching up uses them.
 // journal/replay-read-ahead.md has the measurements.
 const (
-	// readAheadWalkCount concurrent walks keep over a thousand reads in flight, which a network
-	// volume needs for 120,000 reads a second at a latency of 10 ms.
-	readAheadWalkCount = 6
+	// A walk waits for its slowest read, which on a network volume takes five times the mean. So ReadAhead
+	// runs many short walks. Four concurrent calls then keep over a thousand reads in flight on average.
+	readAheadWalkCount    = 14
+	readAheadWalkKeyCount = maxWalkKeyCount / 2
 	// After ReadAhead, most walks of a batch still wait for one or two leaves that a commit has changed or evicted.
 	catchUpWalkCount = 28
 )
@@ -49,12 +51,12 @@ func (s *Store) ReadAhead(keys []protocol.Hash) {
 	for rank, index := range sorted {
 		entries[rank].Key = keys[index]
 	}
-	_ = runConcurrently((len(entries)+maxWalkKeyCount-1)/maxWalkKeyCount, readAheadWalkCount, func(walkIndex int) error {
+	walks := slices.Collect(slices.Chunk(entries, readAheadWalkKeyCount))
+	_ = runConcurrently(len(walks), readAheadWalkCount, func(walkIndex int) error {
 		// The cache identifies a leaf by its hash, so an older view would load leaves that a commit has replaced.
 		view := s.AcquireView()
 		defer view.Release()
-		remaining := entries[walkIndex*maxWalkKeyCount:]
-		w, err := view.walkPaths(remaining[:min(len(remaining), maxWalkKeyCount)])
+		w, err := view.walkPaths(walks[walkIndex])
 		if err == nil {
 			w.release()
 		}

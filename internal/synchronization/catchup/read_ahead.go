@@ -13,10 +13,10 @@ import (
 const (
 	// A task takes blocks until they hold readAheadTransactionCount transactions, which fill the disk's queue several times.
 	readAheadTransactionCount = 3000
-	// The second task keeps the disk busy while the first one decodes its blocks, or waits for its last reads.
-	maxReadAheadTaskCount = 2
-	// typicalLeafCount is assumed for each transaction of a running task.
-	typicalLeafCount = 2
+	// The other tasks keep the disk busy while one decodes its blocks, or waits for its last reads.
+	maxReadAheadTaskCount = 4
+	// A running task is assumed to read as many leaves for each transaction as the last one, and at least those of a transfer.
+	transferLeafCount = 2
 )
 
 // stateReader is the part of *chain.Chain that reads ahead.
@@ -32,6 +32,8 @@ type readAhead struct {
 	// tasks holds the started tasks with an uncommitted block, by ascending height.
 	tasks        []*readAheadTask
 	runningCount int
+	// leavesPerTransaction is that of the last finished task.
+	leavesPerTransaction int
 }
 
 type readAheadTask struct {
@@ -53,15 +55,16 @@ func (r *readAhead) startTasks(system *rules.System, executingHeight uint64, ver
 				blocks, transactionCount = append(blocks, block), transactionCount+len(block.Transactions)
 			}
 		}
-		if transactionCount == 0 || leafCount+typicalLeafCount*transactionCount > r.target.GetReadAheadCapacity() {
+		addedCount := max(transferLeafCount, r.leavesPerTransaction) * transactionCount
+		if transactionCount == 0 || leafCount+addedCount > r.target.GetReadAheadCapacity() {
 			break
 		}
-		effects.Add(r.startTask(system, blocks, typicalLeafCount*transactionCount))
+		effects.Add(r.startTask(system, blocks, transactionCount, addedCount))
 	}
 	return effects
 }
 
-func (r *readAhead) startTask(system *rules.System, blocks []*protocol.Block, estimatedLeafCount int) effect.Run {
+func (r *readAhead) startTask(system *rules.System, blocks []*protocol.Block, transactionCount, estimatedLeafCount int) effect.Run {
 	task := &readAheadTask{lastHeight: blocks[len(blocks)-1].Header.Height, leafCount: estimatedLeafCount}
 	r.tasks, r.runningCount = append(r.tasks, task), r.runningCount+1
 	var leafCount int
@@ -70,6 +73,7 @@ func (r *readAhead) startTask(system *rules.System, blocks []*protocol.Block, es
 		return nil
 	}, Done: func(time.Duration) effect.List {
 		task.leafCount, r.runningCount = leafCount, r.runningCount-1
+		r.leavesPerTransaction = leafCount / transactionCount
 		return nil
 	}}
 }
