@@ -39,9 +39,9 @@ func (e *execution) payInitiation(ctx context.Context) {
 	var markings sync.WaitGroup
 	defer markings.Wait()
 	preparations.SetLimit(maxConcurrentDebtors)
-	contentKey, idKey := e.message.DeriveMarkers()
 	for _, d := range debtors {
 		preparations.Go(func() error {
+			contentKey, idKey := e.message.DeriveMarkers(d.address)
 			due, err := e.selectDue(ctx, d, contentKey, idKey)
 			if err == nil && len(due) > 0 && !e.IsDryRun && !d.isContentSent {
 				err = e.closeMarker(ctx, due[0], contentKey)

@@ -88,11 +88,11 @@ func recoverReferences(paymentID, reference string) References {
 	return references
 }
 
-// DeriveMarkers returns two keys that no payment of a pain.001 uses. Canceling contentKey records that
+// DeriveMarkers returns two keys of payer that no payment of a pain.001 uses. Canceling contentKey records that
 // m's transactions have been sent, and canceling idKey that m.ID has been used.
-func (m *Message) DeriveMarkers() (contentKey, idKey protocol.IdempotencyKey) {
+func (m *Message) DeriveMarkers(payer protocol.Address) (contentKey, idKey protocol.IdempotencyKey) {
 	// The customers of one bank share its account, and choose their MsgIds independently.
-	debtor := slices.MinFunc(m.Batches, func(a, b Batch) int { return strings.Compare(a.debtor, b.debtor) }).debtor
+	debtor := m.lowestDebtors[payer]
 	contentHash, idHash := hashFields("content", m.scope, string(m.contentDigest[:])), hashFields("MsgId", m.scope, debtor, m.ID)
 	return protocol.IdempotencyKey{Series: protocol.Series(contentHash[:])}, protocol.IdempotencyKey{Series: protocol.Series(idHash[:])}
 }

@@ -101,6 +101,14 @@ func TestScopeSeparatesAllButUETRs(t *testing.T) {
 	}
 }
 
+func TestMarkerOfAMessageIDIgnoresOtherPayers(t *testing.T) {
+	own := isotest.Batch{DebtorIBAN: isotest.PayeeIBAN, Payments: []isotest.Payment{testPayment}}
+	firstContentKey, firstIDKey := mustRead(t, isotest.FormatInitiation("M-1", own)).DeriveMarkers(payeeAddress)
+	contentKey, idKey := mustRead(t, isotest.FormatInitiation("M-1", isotest.Batch{Payments: own.Payments}, own)).DeriveMarkers(payeeAddress)
+	require.Equal(t, firstIDKey, idKey)
+	require.NotEqual(t, firstContentKey, contentKey)
+}
+
 func TestLaterMessagesNameTheSamePayment(t *testing.T) {
 	for _, payment := range []isotest.Payment{interbankPayment, {TransactionID: "T-1"}, {TransactionID: "Überweisung 1"}, {EndToEndID: "INV-1"}} {
 		expected := mustRead(t, isotest.FormatCreditTransfer("M-1", payment)).Transactions[0].PaymentID
@@ -119,7 +127,7 @@ func TestIdentitiesAreFrozen(t *testing.T) {
 	for _, transaction := range append(initiation.Transactions, mustRead(t, messages[1]).Transactions[0], mustRead(t, messages[3]).Transactions[0]) {
 		actual += fmt.Sprintf("%s %.16s\n", transaction.PaymentID, transaction.Digest)
 	}
-	contentKey, idKey := initiation.DeriveMarkers()
+	contentKey, idKey := initiation.DeriveMarkers(payerAddress)
 	actual += fmt.Sprintln(mustRead(t, messages[3]).Transactions[0].Original.ReturnPaymentID, contentKey, idKey)
 	require.Equal(t, `pain-UCTBUQ5JPB6JRHMLVUMI3R 40d91dad2859bac5
 pain-XYF3JHNVABBJMHCNCT5CVM 1d60281f13124012

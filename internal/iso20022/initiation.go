@@ -16,6 +16,8 @@ const maxBatchFieldCount = 32
 // batchContext is what the transactions of a PmtInf share.
 type batchContext struct {
 	Batch
+	// debtor identifies the debtor's account in the message.
+	debtor    string
 	payer     *Party
 	notBefore time.Time
 	day       string
@@ -53,6 +55,9 @@ func (r *messageReader) readBatch() error {
 		return errors.New("PmtInf has no CdtTrfTxInf")
 	}
 	r.message.Batches = append(r.message.Batches, batch.Batch)
+	if lowest := r.message.lowestDebtors; batch.payer != nil {
+		lowest[batch.payer.Address] = min(batch.debtor, cmp.Or(lowest[batch.payer.Address], batch.debtor))
+	}
 	r.checkTotal(header, total)
 	return r.getError()
 }

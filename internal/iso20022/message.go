@@ -33,6 +33,8 @@ type Message struct {
 	Transactions []*Transaction
 	// Rejection is set if the message as a whole is invalid. It then has no transactions.
 	Rejection *Reason
+	// lowestDebtors has, for each paying account of a pain.001, the lowest identifier of its debtors.
+	lowestDebtors map[protocol.Address]string
 	// contentDigest covers the transactions of a pain.001 in any order.
 	contentDigest protocol.Hash
 	scope         string
@@ -42,8 +44,6 @@ type Message struct {
 type Batch struct {
 	ID           string
 	Transactions []*Transaction
-	// debtor identifies the debtor's account in the message.
-	debtor string
 }
 
 // References identify a payment. In a pacs.002, pacs.004 or pacs.028, they are those of the original payment.

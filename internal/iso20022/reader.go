@@ -48,6 +48,7 @@ type messageReader struct {
 // gives an error, and a Message whose Rejection explains it. The error may wrap ErrTooLarge.
 func ReadMessage(input io.Reader, options Options) (*Message, error) {
 	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{scope: options.Scope}}
+	r.message.lowestDebtors = map[protocol.Address]string{}
 	if options.Size > MaxMessageSize {
 		r.source.refusal = errMessageTooLarge
 	}
