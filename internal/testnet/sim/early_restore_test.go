@@ -173,3 +173,24 @@ func TestSignerThatLosesOnlyAnEarlyPrevoteIsFenced(t *testing.T) {
 		requireHealthyPair(t, s, shared)
 	})
 }
+
+func TestPairSurvivesRandomFaultsWhileHeightsOverlap(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		const faultDuration = 20 * time.Second
+		s, shared := newOverlappingPairScenario(t)
+		r, earlyCount := newRandom(t.seed), 0
+		s.scheduleAfter(6*time.Second, func() { schedulePayments(s, faultDuration-6*time.Second) })
+		for endAt := s.now + faultDuration; s.now < endAt; runPairs(t, s, r.drawDuration(0, 3*time.Second)) {
+			hasEarlyBallot := func() bool { return shared.service != nil && len(shared.service.GetState().EarlyBallots) > 0 }
+			if runUntilCondition(s, time.Second, hasEarlyBallot) {
+				earlyCount++
+			}
+			injectPairFault(s, r, shared)
+		}
+		runPairs(t, s, 45*time.Second)
+		require.Positive(t, earlyCount)
+		requireHealthyPair(t, s, shared)
+		require.Less(t, s.now-s.ledger.committedAt, maxBlockGap)
+		require.Empty(t, s.workload.pending)
+	})
+}
