@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/platform/idmap"
 	"nerova.example/ledger/protocol"
 )
 
@@ -54,7 +55,7 @@ const (
 // origin keeps the transactions that this node admitted until they commit or expire.
 type origin struct {
 	store        *store
-	pending      map[protocol.TransactionID]*entry
+	pending      idmap.Map[*entry]
 	pendingUnits int
 	queues       [queueCount][]*entry
 	routes       []*route
@@ -67,7 +68,7 @@ type origin struct {
 }
 
 func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPriority bool) {
-	if o.pending[transaction.ID()] != nil {
+	if o.pending.Get(transaction.ID()) != nil {
 		return
 	}
 	queue := queueNew
@@ -75,7 +76,8 @@ func (o *origin) submit(now time.Duration, transaction sigverify.Hinted, hasPrio
 		queue = queuePriority
 	}
 	added := &entry{Hinted: transaction, units: flowcontrol.CountUnits(transaction.Transaction), admittedAt: now}
-	o.pending[transaction.ID()], o.queues[queue], o.pendingUnits = added, append(o.queues[queue], added), o.pendingUnits+added.units
+	o.pending.Set(transaction.ID(), added)
+	o.queues[queue], o.pendingUnits = append(o.queues[queue], added), o.pendingUnits+added.units
 	o.backlog.addEntry(added)
 }
 
@@ -87,8 +89,8 @@ func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) e
 		return nil
 	}
 	units, admittedAt := 0, now
-	for _, transaction := range batch.Transactions {
-		if echoed := o.pending[transaction.ID()]; echoed != nil && echoed.route == used && echoed.lane == nil {
+	for index := range batch.Transactions {
+		if echoed := o.findEntry(batch.Transactions, index); echoed != nil && echoed.route == used && echoed.lane == nil {
 			echoed.lane, echoed.sequence, units = held, batch.Sequence, units+echoed.units
 			o.echoDelay += (now - echoed.forwardedAt - o.echoDelay) / echoDelayWeight
 			admittedAt = min(admittedAt, echoed.admittedAt)
@@ -104,13 +106,19 @@ func (o *origin) recordEchoes(now time.Duration, held *lane, batch *heldBatch) e
 	return effect.List{effect.Observe{Stage: effect.StageLaneEntry, Duration: now - admittedAt}}
 }
 
+// findEntry returns the entry of the transaction at index, or nil. It prefetches for a later index.
+func (o *origin) findEntry(transactions protocol.Transactions, index int) *entry {
+	o.pending.Prefetch(transactions[min(index+idmap.PrefetchDistance, len(transactions)-1)].ID())
+	return o.pending.Get(transactions[index].ID())
+}
+
 func (o *origin) removeEntry(done *entry) {
 	o.backlog.removeEntry(done)
 	if done.route != nil && done.lane == nil {
 		done.route.unechoedUnits -= done.units
 	}
 	done.isDone, done.route, done.lane, o.pendingUnits = true, nil, nil, o.pendingUnits-done.units
-	delete(o.pending, done.ID())
+	o.pending.Delete(done.ID())
 }
 
 // dropIfDone removes a transaction that no block after timeMs can include, and reports whether the entry is done.
@@ -134,8 +142,8 @@ func (o *origin) recordScarcity(commitCount uint64) {
 
 // finishHeight removes what block committed, and queues again what its lanes will not deliver.
 func (o *origin) finishHeight(now time.Duration, block Commit) {
-	for index := 0; index < len(block.Transactions) && len(o.pending) > 0; index++ {
-		if committed := o.pending[block.Transactions[index].ID()]; committed != nil {
+	for index := 0; index < len(block.Transactions) && o.pending.Len() > 0; index++ {
+		if committed := o.findEntry(block.Transactions, index); committed != nil {
 			o.removeEntry(committed)
 		}
 	}
@@ -164,5 +172,5 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 			return o.store.commitCount-sent.sentAt >= maxCommits && now >= sent.forwardedAt+timeout && !o.isAwaitingCapacity(sent)
 		})
 	}
-	assertInvariant((o.pendingUnits == 0) == (len(o.pending) == 0), "%d transactions are pending with %d units", len(o.pending), o.pendingUnits)
+	assertInvariant((o.pendingUnits == 0) == (o.pending.Len() == 0), "%d transactions are pending with %d units", o.pending.Len(), o.pendingUnits)
 }

@@ -62,7 +62,7 @@ func NewPlane(now time.Duration, config Config) *Plane {
 	p.verifier = &verifier{store: p.store}
 	p.collector = &collector{store: p.store, repairer: p.repairer, verifier: p.verifier, excessSizes: map[Source]int{}}
 	p.selector = &selector{store: p.store, reports: map[protocol.PublicKey][]wire.Position{}, suspicions: map[protocol.PublicKey]suspicion{}}
-	p.origin = &origin{store: p.store, pending: map[protocol.TransactionID]*entry{}}
+	p.origin = &origin{store: p.store}
 	return p
 }
 

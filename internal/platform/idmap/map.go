@@ -6,7 +6,6 @@ package idmap
 
 import (
 	"hash/maphash"
-	"unsafe"
 
 	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
@@ -53,16 +52,12 @@ func (m *Map[V]) Prefetch(id protocol.TransactionID) {
 	earlier := &m.prefetchedHashes[m.prefetchCount%uint(len(m.prefetchedHashes))]
 	for index := *earlier & m.getMask(); m.slots[index].entryNumber != 0; index = (index + 1) & m.getMask() {
 		if m.slots[index].hash == *earlier {
-			prefetchValue(&m.entries[m.slots[index].entryNumber-1])
+			prefetch.Value(&m.entries[m.slots[index].entryNumber-1])
 			break
 		}
 	}
 	*earlier, m.prefetchCount = computeHash(&id), m.prefetchCount+1
-	prefetchValue(&m.slots[*earlier&m.getMask()])
-}
-
-func prefetchValue[T any](value *T) {
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+	prefetch.Value(&m.slots[*earlier&m.getMask()])
 }
 
 func (m *Map[V]) getMask() uint32 { return uint32(len(m.slots) - 1) }
@@ -108,7 +103,7 @@ func (m *Map[V]) Set(id protocol.TransactionID, value V) {
 
 func (m *Map[V]) allocateEntry() (index uint32) {
 	if count := len(m.freeIndexes); count > 0 {
-		prefetchValue(&m.entries[m.freeIndexes[max(0, count-PrefetchDistance)]])
+		prefetch.Value(&m.entries[m.freeIndexes[max(0, count-PrefetchDistance)]])
 		index, m.freeIndexes = m.freeIndexes[count-1], m.freeIndexes[:count-1]
 		return index
 	}
