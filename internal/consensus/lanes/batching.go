@@ -18,10 +18,11 @@ const (
 	idleBatchRate = 400
 	busyBatchRate = 125
 	// Processors count as idle while execution takes up to idleUtilization of the time, and as busy from busyUtilization on.
-	idleUtilization = 0.2
-	busyUtilization = 0.4
+	// That is early, because an owner may be twice as fast as the slowest validator of a quorum.
+	idleUtilization = 0.15
+	busyUtilization = 0.3
 	// minHintPressure is the result of getPressure from which on messages have hints.
-	minHintPressure = 0.25
+	minHintPressure = 0.5
 	// A busy owner makes up for a delay of busyBurst with one larger batch, and an idle one for FlushInterval.
 	busyBurst = 3 * FlushInterval
 	// A paced link has room if it has spareLinkBytes for each committed unit, which is three times what a transfer needs with hints.
@@ -56,6 +57,12 @@ func (b *batching) getBatchUnits() int {
 // getBurstDuration returns how much unused time of its pacing an owner may spend at once.
 func (b *batching) getBurstDuration() time.Duration {
 	return FlushInterval + time.Duration(b.getPressure()*float64(busyBurst-FlushInterval))
+}
+
+// getVerificationGroup returns the units for which received batches wait before their signatures are checked, and the longest wait.
+func (b *batching) getVerificationGroup() (units int, delay time.Duration) {
+	pressure := b.getPressure()
+	return int((1 + 2*pressure) * verificationUnits), time.Duration((1 + pressure) * float64(verificationDelay))
 }
 
 // getFormat returns that of forwards and batches. Every validator reads both.

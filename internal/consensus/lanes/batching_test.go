@@ -19,7 +19,7 @@ func TestOnlyBusyProcessorsWithSpareBandwidthGetHintsAndLargeBatches(t *testing.
 		expectedFormat      broadcast.Format
 	}{
 		"low rate":        {minRate, 20_000, sendqueue.Unlimited, true, minBatchUnits, plain},
-		"idle processors": {24_000, 120_000, sendqueue.Unlimited, true, minBatchUnits, plain},
+		"idle processors": {24_000, 160_000, sendqueue.Unlimited, true, minBatchUnits, plain},
 		"100 Mbit/s":      {40_000, 80_000, 12_500_000, true, 100, plain},
 		"1,000 Mbit/s":    {40_000, 80_000, 125_000_000, true, 320, hinted},
 		"AVX-512":         {40_000, 80_000, sendqueue.Unlimited, false, 320, plain},

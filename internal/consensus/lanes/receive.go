@@ -37,7 +37,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	case !owned.isFaulty && p.store.admitLane(target) && p.store.hasCapacity(target, held):
 		effects = p.appendBatch(now, target, held)
 		if sender == owned.getKey() {
-			backlogMs := min(math.MaxUint16, max(computeBacklog(now, target), p.store.queueing).Milliseconds())
+			backlogMs := min(math.MaxUint16, max(p.verifier.computeBacklog(now, target), p.store.queueing).Milliseconds())
 			effects.Send(wire.BatchAcknowledgement{Position: batch.Position, BacklogMs: uint16(backlogMs)}, sender)
 		}
 	case isRequired:

@@ -12,10 +12,10 @@ import (
 
 const (
 	// Batches wait up to verificationDelay for verificationUnits, because a signature
-	// costs less in a larger group. Nothing waits while a proposal does.
+	// costs less in a larger group. Busy processors raise both. Nothing waits while a proposal does.
 	verificationDelay = 40 * time.Millisecond
 	verificationUnits = 1024
-	// A task takes what commits within taskPeriod, and at least twice verificationUnits.
+	// A task takes what commits within taskPeriod, and at least two groups.
 	// That bounds the wait of a proposal, and the work that invalid signatures cause before their lane closes.
 	taskPeriod = 50 * time.Millisecond
 )
@@ -40,7 +40,8 @@ func (v *verifier) addBatch(owned *ownership, held *heldBatch) {
 		return
 	}
 	if len(v.queue) == 0 {
-		v.dueAt = held.arrivedAt + verificationDelay
+		_, delay := v.store.batching.getVerificationGroup()
+		v.dueAt = held.arrivedAt + delay
 	}
 	owned.lastRank = max(owned.lastRank, v.servedRank) + held.units
 	held.isQueued, held.rank, v.queuedUnits = true, owned.lastRank, v.queuedUnits+held.units
@@ -54,11 +55,12 @@ func (v *verifier) requireBatch(owned *ownership, held *heldBatch) {
 	held.isRequired, v.dueAt = true, 0
 }
 
-// computeBacklog returns how much longer than verificationDelay the first unverified batch of held has waited.
-func computeBacklog(now time.Duration, held *lane) time.Duration {
+// computeBacklog returns how much longer than the usual delay the first unverified batch of held has waited.
+func (v *verifier) computeBacklog(now time.Duration, held *lane) time.Duration {
+	_, delay := v.store.batching.getVerificationGroup()
 	for held.verified = max(held.verified, held.settled); held.verified < held.highest; held.verified++ {
 		if next := held.bySequence[held.verified+1]; next != nil && !next.isVerified {
-			return max(0, now-next.arrivedAt-verificationDelay)
+			return max(0, now-next.arrivedAt-delay)
 		}
 	}
 	return 0
@@ -85,7 +87,8 @@ func (v *verifier) isNeeded(queued *heldBatch) bool {
 
 // takeBatches skips those that no longer matter, which lets a slow node catch up.
 func (v *verifier) takeBatches() (taken []*heldBatch, units int) {
-	maxUnits := max(2*verificationUnits, int(v.store.window.rate*taskPeriod.Seconds()))
+	groupUnits, _ := v.store.batching.getVerificationGroup()
+	maxUnits := max(2*groupUnits, int(v.store.window.rate*taskPeriod.Seconds()))
 	// A proposal does not wait for the verification of later batches.
 	isAwaited := v.isAwaited()
 	v.queue = slices.DeleteFunc(v.queue, func(next *heldBatch) bool {
@@ -120,7 +123,7 @@ func (v *verifier) advance(now time.Duration) effect.List {
 	if v.isSuspended && !v.isAwaited() {
 		return nil
 	}
-	if now < v.dueAt && v.queuedUnits < verificationUnits {
+	if groupUnits, _ := v.store.batching.getVerificationGroup(); now < v.dueAt && v.queuedUnits < groupUnits {
 		return v.timer.schedule(v.dueAt)
 	}
 	taken, units := v.takeBatches()
