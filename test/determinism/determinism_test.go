@@ -35,6 +35,10 @@ func TestProtocolIsDeterministic(t *testing.T) {
 	violations := findViolations(t, ruleChecks, "nerova.example/ledger/protocol/...")
 	isKeyGeneration := regexp.MustCompile(`^protocol/key\.go:\d+: use of crypto/rand\.Read$`).MatchString
 	violations = slices.DeleteFunc(violations, isKeyGeneration)
+	// The AVX2 kernels keep integers below 2^53 in float64 and compute exactly, as tools/assembly/avx2_field.go shows.
+	// They are compared with the portable arithmetic at each start, and the library decides every signature that they reject.
+	isExactLimb := regexp.MustCompile(`^zip215/(avx2|kernels_amd64)\.go:\d+: floating point$`).MatchString
+	violations = slices.DeleteFunc(violations, isExactLimb)
 	// The random weights of a signature batch change its result with a probability of at most 2^-127.
 	require.Len(t, violations, 1)
 	require.Regexp(t, `^zip215/equation\.go:\d+: use of crypto/rand\.Read$`, violations[0])
