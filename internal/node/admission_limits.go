@@ -23,9 +23,13 @@ func (n *Node) countOverloadRefusals(submissions []submission) {
 			refusedCount++
 		}
 	}
-	if refusedCount == 0 {
-		return
+	if refusedCount > 0 {
+		n.CountPoolRefusals(refusedCount)
 	}
+}
+
+// CountPoolRefusals attributes refusedCount refusals to what currently limits the mempool.
+func (n *Node) CountPoolRefusals(refusedCount int) {
 	limit := limitMempool
 	if memorybudget.IsExceeded() {
 		limit = limitMemory

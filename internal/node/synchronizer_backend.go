@@ -79,6 +79,9 @@ func (*Synchronizer) GetHealth() nodeinfo.Health {
 // GetPoolOccupancy reports no limit, so that every transaction is refused as unavailable and none as overloaded.
 func (*Synchronizer) GetPoolOccupancy() (count, limit int) { return 0, math.MaxInt32 }
 
+// CountPoolRefusals does nothing, because there is no limit.
+func (*Synchronizer) CountPoolRefusals(int) {}
+
 // Submit refuses every transaction.
 func (*Synchronizer) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), _ nodeinfo.SubmitOptions) (cancel func()) {
 	return refuseBatch(len(encoded), deliver)

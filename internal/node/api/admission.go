@@ -80,6 +80,9 @@ func (t *tracker) reserveTransactions(firstEntryIndex uint64, transactions [][]b
 	if count == len(transactions) {
 		return transactions, nil
 	}
+	if limit < t.quota.inFlight.limit {
+		t.backend.CountPoolRefusals(len(transactions) - count)
+	}
 	// A copy does not retain the refused transactions.
 	return slices.Clone(transactions[:count]),
 		t.refuseEntries(firstEntryIndex+uint64(count), len(transactions)-count, newOverloadRefusal(limit, "transactions in flight"))

@@ -24,6 +24,8 @@ type Backend interface {
 	Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), allowLoad nodeinfo.BlockLoadLimit) (cancel func())
 	// GetPoolOccupancy returns the number of pending transactions and its current limit.
 	GetPoolOccupancy() (count, limit int)
+	// CountPoolRefusals takes the number of transactions that exceeded a client's share of that limit.
+	CountPoolRefusals(count int)
 
 	// GetHealth is called for every heartbeat, and must not block.
 	GetHealth() nodeinfo.Health

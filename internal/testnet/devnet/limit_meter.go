@@ -18,18 +18,16 @@ type limitMeter struct {
 
 // addSample takes a Prometheus text exposition.
 func (m *limitMeter) addSample(now time.Time, metrics string) {
-	if m.refusalsByLimit == nil {
-		m.refusalsByLimit = map[string]*counter{}
-	}
 	for line := range strings.Lines(metrics) {
 		if rest, isRefusal := strings.CutPrefix(line, refusalSeriesPrefix); isRefusal {
 			limit, _, _ := strings.Cut(rest, `"`)
-			if m.refusalsByLimit[limit] == nil {
-				m.refusalsByLimit[strings.Clone(limit)] = new(counter)
-			}
 			count, _ := sumSeries(line, refusalSeriesPrefix)
-			m.refusalsByLimit[limit].addSample(now, count)
+			m.addRefusals(now, limit, count)
 		}
+	}
+	if attributedCount, found := sumSeries(metrics, refusalSeriesPrefix); found {
+		count, _ := sumSeries(metrics, `nerova_refusals_total{code="overloaded"}`)
+		m.addRefusals(now, "client", max(0, count-attributedCount))
 	}
 	if blockLimit, found := sumSeries(metrics, "nerova_lane_block_limit_transactions "); found {
 		integral := 0.0
@@ -39,6 +37,16 @@ func (m *limitMeter) addSample(now time.Time, metrics string) {
 		}
 		m.blockLimitIntegral.addSample(now, integral)
 	}
+}
+
+func (m *limitMeter) addRefusals(now time.Time, limit string, count float64) {
+	if m.refusalsByLimit == nil {
+		m.refusalsByLimit = map[string]*counter{}
+	}
+	if m.refusalsByLimit[limit] == nil {
+		m.refusalsByLimit[strings.Clone(limit)] = new(counter)
+	}
+	m.refusalsByLimit[limit].addSample(now, count)
 }
 
 func (m *limitMeter) restartCounters() {

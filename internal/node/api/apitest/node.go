@@ -317,3 +317,6 @@ func (n *Node) ReadTransitions(afterHeight uint64, maxCount int) (transitions []
 	}
 	return transitions, nil
 }
+
+// CountPoolRefusals does nothing.
+func (*Node) CountPoolRefusals(int) {}
