@@ -6,6 +6,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [iso20022](iso20022.md): what identifies a payment in a bank message when nothing is stored, and the cost of large messages.
 - [early-ballots](early-ballots.md): the signing record, marks, fence and handshake for two heights, and a review of the delegation.
+- [gateway](gateway.md): when a payment has failed for good, a feed and statements without stored state, and the time of a hold between two banks.
 - [overlap](overlap.md): the second height in the replica, orphans, and what it gains and costs.
 - [replay-read-ahead](replay-read-ahead.md): how a cold replay keeps the disk busy, and where its time goes.
 - [full-size-state](full-size-state.md): upgrade, payment IDs, replay and the check of the whole state on 400 GB.
