@@ -47,6 +47,7 @@ The cause was TCP's slow start. A larger initial window, set on each host's rout
 | An initial window of 400 packets | 0, 0, 0, 0, 3 | 0.94 s | 2, 3, 4, 2, 3 | 0.81 s |
 | Padding | 0, 0, 0, 0, 0 | 0.75 s | 0, 2, 2, 2, 3 | 0.89 s |
 | Padding, again | 0, 0, 0, 0, 0 | 0.93 s | 2, 2, 2, 1, 3 | 0.98 s |
+| Padding as a frame type, which shipped | 0, 0, 0, 0, 0 | 0.78 s | 0, 2, 2, 1, 2 | 0.96 s |
 | Padding, 100 ms blocks | 0, 1, 1, 0, 1 | 0.85 s | | |
 
 Each standby had parked its sessions less than 35 s before its switch. We did not measure whether a window lasts for hours, or under another algorithm than BBR. Above 128 validators a share is too small to send.
