@@ -1,6 +1,9 @@
 package vfs
 
-import "unsafe"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 // DirectAlignment divides every offset, size and buffer address of direct I/O.
 const DirectAlignment = 4096
@@ -20,6 +23,11 @@ type DirectFile interface {
 	// in flight when it returns.
 	TransferAsynchronously(requests []Request, isWrite bool) bool
 }
+
+var pendingRequestCount atomic.Int64
+
+// CountPendingRequests returns the asynchronous reads and writes of this process that have not been seen to complete.
+func CountPendingRequests() int { return int(pendingRequestCount.Load()) }
 
 // cachedFile is implemented where a read can refuse to wait for the disk.
 type cachedFile interface {

@@ -16,7 +16,7 @@ import (
 const (
 	aioQueueDepth = 256
 	// maxAIOQueueCount bounds the concurrent batches of a process. Further ones wait.
-	maxAIOQueueCount = 104
+	maxAIOQueueCount = 176
 	aioReadVector    = 7
 	aioWriteVector   = 8
 	// A polling batch sleeps for minPollInterval, plus 1/pollDivisor of the time that it has waited.
@@ -149,6 +149,7 @@ func (q *aioQueue) submitBlocks(blockCount int) int {
 //
 //nolint:gosec // System call arguments.
 func (q *aioQueue) waitForEvents(pendingCount int) (completeCount int) {
+	pendingRequestCount.Add(int64(pendingCount))
 	for startedAt := time.Now(); pendingCount > 0; {
 		minCount := pendingCount
 		if len(runningBatches) > parallel.WorkerCount() {
@@ -166,6 +167,7 @@ func (q *aioQueue) waitForEvents(pendingCount int) (completeCount int) {
 				completeCount++
 			}
 		}
+		pendingRequestCount.Add(-int64(count))
 		if pendingCount -= int(count); pendingCount > 0 && minCount == 0 {
 			time.Sleep(minPollInterval + time.Since(startedAt)/pollDivisor)
 		}

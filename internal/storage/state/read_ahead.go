@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -15,10 +17,12 @@ import (
 // The goroutines of these walks compete with the event loop, so only a node that is catching up uses them.
 // journal/replay-read-ahead.md has the measurements.
 const (
-	// A walk waits for its slowest read, which on a network volume takes five times the mean. So ReadAhead
-	// runs many short walks. Four concurrent calls then keep over a thousand reads in flight on average.
-	readAheadWalkCount    = 14
-	readAheadWalkKeyCount = maxWalkKeyCount / 2
+	// A walk waits for its slowest read, which on a network volume takes ten times the mean. So ReadAhead
+	// runs many walks, and starts another whenever fewer than maxPendingCount requests are in flight. That
+	// serves 160,000 reads a second at a mean of 15 ms. More would only delay the savepoint and the current range.
+	readAheadWalkCount  = 24
+	maxPendingCount     = 2400
+	pendingPollInterval = time.Millisecond
 	// After ReadAhead, most walks of a batch still wait for one or two leaves that a commit has changed or evicted.
 	catchUpWalkCount = 28
 )
@@ -51,8 +55,9 @@ func (s *Store) ReadAhead(keys []protocol.Hash) {
 	for rank, index := range sorted {
 		entries[rank].Key = keys[index]
 	}
-	walks := slices.Collect(slices.Chunk(entries, readAheadWalkKeyCount))
+	walks := slices.Collect(slices.Chunk(entries, maxWalkKeyCount))
 	_ = runConcurrently(len(walks), readAheadWalkCount, func(walkIndex int) error {
+		s.waitForDiskQueue()
 		// The cache identifies a leaf by its hash, so an older view would load leaves that a commit has replaced.
 		view := s.AcquireView()
 		defer view.Release()
@@ -62,6 +67,14 @@ func (s *Store) ReadAhead(keys []protocol.Hash) {
 		}
 		return err
 	})
+}
+
+func (s *Store) waitForDiskQueue() {
+	s.readAheadMutex.Lock()
+	defer s.readAheadMutex.Unlock()
+	for vfs.CountPendingRequests() >= maxPendingCount {
+		time.Sleep(pendingPollInterval)
+	}
 }
 
 // countLoadWorkers returns the goroutines of GetMany. More than one for each core lets the cores verify pages during the reads.

@@ -62,6 +62,8 @@ type Store struct {
 	pages     pageFile
 	pacer     pacer
 
+	// readAheadMutex lets one walk at a time poll the disk's queue.
+	readAheadMutex sync.Mutex
 	// spillMutex guards the name of the spill file.
 	spillMutex sync.Mutex
 

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A task takes blocks until they hold readAheadTransactionCount transactions, which fill the disk's queue several times.
+	// A task takes blocks until they hold readAheadTransactionCount transactions, which fill the disk's queue twice.
 	readAheadTransactionCount = 3000
 	// The other tasks keep the disk busy while one decodes its blocks, or waits for its last reads.
-	maxReadAheadTaskCount = 4
+	maxReadAheadTaskCount = 6
 	// A running task is assumed to read as many leaves for each transaction as the last one, and at least those of a transfer.
 	transferLeafCount = 2
 )
@@ -43,7 +43,11 @@ type readAheadTask struct {
 
 // startTasks takes consecutive blocks that system governs. It omits the one at executingHeight, which reads its own state.
 func (r *readAhead) startTasks(system *rules.System, executingHeight uint64, verified []chain.CertifiedBlock) (effects effect.List) {
-	for len(verified) > 0 && r.runningCount < maxReadAheadTaskCount {
+	maxTaskCount := maxReadAheadTaskCount
+	if r.leavesPerTransaction == 0 {
+		maxTaskCount = 1 // The first task measures it.
+	}
+	for len(verified) > 0 && r.runningCount < maxTaskCount {
 		startedHeight, leafCount := executingHeight, 0
 		for _, task := range r.tasks {
 			startedHeight, leafCount = max(startedHeight, task.lastHeight), leafCount+task.leafCount
