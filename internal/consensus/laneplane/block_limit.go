@@ -90,6 +90,16 @@ func (l *blockLimit) recordCommit(units int, decisionDuration time.Duration) {
 	l.ceiling, l.provenUnits = min(l.ceiling+growth, protocol.MaxBlockTransactions), max(units, l.provenUnits*3/4)
 }
 
+// recordLeaderlessBlock keeps the next block near the last sizes. After a partition, the
+// validators have yet to pull and verify much of the backlog, which they do meanwhile. Without an outage,
+// a needed validator could not keep up, which the median relay does not show, so the lanes follow that limit too.
+func (l *blockLimit) recordLeaderlessBlock(isAfterOutage bool) {
+	if !isAfterOutage && l.hasHeightFailed {
+		l.failureLevel = min(l.failureLevel+2*lastingFailureLevel, maxFailureLevel)
+	}
+	l.ceiling = min(l.ceiling, 2*max(l.provenUnits, 2*minBlockUnits))
+}
+
 func (l *blockLimit) beginHeight() { l.hasHeightFailed = false }
 
 // recordFailure takes a block of units that was not decided in time. A faulty proposer can fail a round

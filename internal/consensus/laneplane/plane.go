@@ -165,6 +165,8 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 	inclusion := p.measureInclusion(block, units)
 	if block.Head.Header.ProposerIndex != protocol.NoProposer {
 		p.blockLimit.recordCommit(units, block.DecisionDuration)
+	} else {
+		p.blockLimit.recordLeaderlessBlock(block.IsAfterOutage)
 	}
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	if !p.Next.IsValidator() {
@@ -175,7 +177,7 @@ func (p *Plane) FinishHeight(now time.Duration, block dissemination.CommittedBlo
 	p.parentUnits = units
 	p.isLoadLight = 1000*uint64(units) < maxSparseRate*(block.Head.Header.TimeMs-p.Parent.Header.TimeMs)
 	commit := lanes.Commit{TimeMs: block.Head.Header.TimeMs, Transactions: block.Transactions, Units: units, DecisionDuration: block.DecisionDuration}
-	if block.Contents != nil {
+	if commit.IsLeaderless = block.Head.Header.ProposerIndex == protocol.NoProposer; block.Contents != nil {
 		commit.Ranges = block.Contents.Ranges
 	}
 	effects := p.watchCensorship(now, block, units)

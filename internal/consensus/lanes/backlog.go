@@ -1,6 +1,9 @@
 package lanes
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// Once a transaction has waited minWait for a batch, the backlog is limited for maxWait to what drained within
@@ -8,10 +11,17 @@ const (
 	minWait     = 400 * time.Millisecond
 	maxWait     = 2 * time.Second
 	drainPeriod = time.Second
+	// While no owner states a limit, the wait is due to a path, a stall or this node's
+	// credit. stallAllowance of it then does not count, and twice as much after a fault.
+	stallAllowance = time.Second
 	// minBacklogUnits is permitted to an origin that has no recent traffic, unless blocks are very small.
 	minBacklogUnits = 128
-	// A fault is no sign of overload. For faultDuration after one, the backlog may reach what drains within that time.
+	// A fault is no sign of overload. For faultDuration after one, the backlog may reach
+	// what drains within that time and the time without a block, because the clients of an outage all
+	// return at once. Their backlog gets half of the outage to drain.
 	faultDuration = 3 * time.Second
+	// maxOutage is the time for which the SDKs retry.
+	maxOutage = 30 * time.Second
 	// maxFaultDetectionDelay is how long a fault may have limited the backlog before it is noticed.
 	maxFaultDetectionDelay = time.Second
 )
@@ -29,6 +39,10 @@ type backlog struct {
 	limitedSince, limitedUntil, faultyUntil time.Duration
 	hasCommitSinceFault                     bool
 	drainedBeforeFault                      int
+	// faultAt is the committedAt of the last block before the fault. outage is how long that has lacked a successor with transactions.
+	committedAt, faultAt, outage time.Duration
+	// ownerLimitedUntil is maxWait after an owner last stated a limit for transactions that had waited minWait.
+	ownerLimitedUntil time.Duration
 	// Until retryingUntil, new transactions may wait behind those that an owner has failed.
 	retryingUntil time.Duration
 }
@@ -64,19 +78,31 @@ func (b *backlog) getWait(now time.Duration) time.Duration {
 func (b *backlog) recordFault(now time.Duration) {
 	switch {
 	case now < b.faultyUntil && !b.hasCommitSinceFault:
-		b.faultyUntil = now + faultDuration
 	case now >= b.faultyUntil && (now >= b.limitedUntil || now < b.limitedSince+maxFaultDetectionDelay):
-		b.drainedBeforeFault = int(b.drained.sum)
-		b.faultyUntil, b.hasCommitSinceFault = now+faultDuration, false
+		b.drainedBeforeFault, b.faultAt, b.hasCommitSinceFault = int(b.drained.sum), cmp.Or(b.committedAt, now), false
+	default:
+		return
 	}
+	b.outage = min(max(0, now-b.faultAt-maxFaultDetectionDelay), maxOutage)
+	b.faultyUntil = now + faultDuration + b.outage/2
+}
+
+func (b *backlog) recordCommit(now time.Duration, hasTransactions bool) {
+	b.committedAt, b.hasCommitSinceFault = now, b.hasCommitSinceFault || hasTransactions
 }
 
 // countFreeUnits returns how much more may be admitted. burstUnits is the limit without any sign of overload,
 // and shareUnits is this node's equal part of a full block.
 func (b *backlog) countFreeUnits(now, roundTrip time.Duration, burstUnits, shareUnits int) int {
 	wait, limit, minUnits := b.getWait(now), burstUnits, min(minBacklogUnits, 1+shareUnits)
-	// An echo takes three hops, which on long paths exceed minWait without any queue.
-	transit := min(max(0, roundTrip*3/2-minWait*3/4), maxWait)
+	// An echo takes three hops, which on long paths exceed minWait without any queue. A hand-over adds as much.
+	transit := min(max(0, 3*roundTrip-minWait*3/2), maxWait)
+	if now >= b.ownerLimitedUntil {
+		transit += stallAllowance
+		if now < b.faultyUntil {
+			transit += stallAllowance
+		}
+	}
 	if wait -= transit; wait >= minWait {
 		if now >= b.limitedUntil {
 			b.limitedSince = now
@@ -97,7 +123,7 @@ func (b *backlog) countFreeUnits(now, roundTrip time.Duration, burstUnits, share
 		limit += int(b.drained.sum * float64(transit) / float64(drainPeriod))
 	}
 	if now < b.faultyUntil {
-		limit = max(limit, max(minUnits, b.drainedBeforeFault)*int(faultDuration/drainPeriod))
+		limit = max(limit, int(float64(max(minUnits, b.drainedBeforeFault))*float64(faultDuration+b.outage*5/4)/float64(drainPeriod)))
 	}
 	return max(0, limit-b.units)
 }

@@ -55,6 +55,7 @@ const (
 // origin keeps the transactions that this node admitted until they commit or expire.
 type origin struct {
 	store        *store
+	selector     *selector
 	pending      idmap.Map[*entry]
 	pendingUnits int
 	queues       [queueCount][]*entry
@@ -150,7 +151,7 @@ func (o *origin) finishHeight(now time.Duration, block Commit) {
 	for index := range o.queues {
 		o.queues[index] = slices.DeleteFunc(o.queues[index], func(queued *entry) bool { return o.dropIfDone(queued, block.TimeMs) })
 	}
-	o.backlog.hasCommitSinceFault = o.backlog.hasCommitSinceFault || len(block.Transactions) > 0
+	o.backlog.recordCommit(now, len(block.Transactions) > 0)
 	maxCommits, timeout := uint64(1+minCommitCount), 2*(commitTimeout-o.store.window.blockInterval)
 	if o.store.queueing > neutralDelay {
 		maxCommits, timeout = 2*maxCommits, 2*timeout

@@ -30,6 +30,8 @@ type Commit struct {
 	Units int
 	// Ranges formed the block. They are empty if they are unknown, as for a downloaded block.
 	Ranges wire.Ranges
+	// IsLeaderless means that no proposer could have taken a batch, so the block is no reason to send one again or to drop one.
+	IsLeaderless bool
 	// DecisionDuration runs from the block's cutoff, and is zero if that is unknown.
 	DecisionDuration time.Duration
 }
@@ -62,7 +64,7 @@ func NewPlane(now time.Duration, config Config) *Plane {
 	p.verifier = &verifier{store: p.store}
 	p.collector = &collector{store: p.store, repairer: p.repairer, verifier: p.verifier, excessSizes: map[Source]int{}}
 	p.selector = &selector{store: p.store, reports: map[protocol.PublicKey][]wire.Position{}, suspicions: map[protocol.PublicKey]suspicion{}}
-	p.origin = &origin{store: p.store}
+	p.origin = &origin{store: p.store, selector: p.selector}
 	return p
 }
 
@@ -286,6 +288,8 @@ func (p *Plane) VerifyNow(now time.Duration) effect.List {
 func (p *Plane) EnterRound() {
 	p.selector.suspectOwners(p.collector.listWithholders())
 	p.collector.dropDemands()
+	// After a partition, the silent holders are the ones that have the missing batches. Votes now show who is down.
+	clear(p.repairer.silentUntil)
 	p.origin.recordScarcity(recoveryCommitCount)
 }
 
@@ -294,6 +298,7 @@ func (p *Plane) FinishHeight(now time.Duration, block Commit) (effects effect.Li
 	p.store.window.recordBlock(block.TimeMs, block.Units)
 	p.store.window.closedAt = now - block.DecisionDuration
 	p.store.window.recordTime(now)
+	p.selector.suspectOwners(p.collector.listWithholders())
 	p.store.finishHeight(now, block)
 	p.collector.dropDemands()
 	p.collector.arrivedAt = 0

@@ -32,7 +32,9 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	}
 	// A faulty validator can cause a request for a future batch, which then arrives by its usual path.
 	held.wasRequested = filled != nil && filled.attemptCount > 0 && (sender == filled.holder || batch.Sequence < target.highest)
-	held.wasScarce = held.wasRequested && filled.refusalCount > 0
+	if held.wasScarce = held.wasRequested && (filled.refusalCount > 0 || sender == target.supplier); held.wasScarce && filled.isDemanded() {
+		target.supplier = sender
+	}
 	switch {
 	case !owned.isFaulty && p.store.admitLane(target) && p.store.hasCapacity(target, held):
 		effects = p.appendBatch(now, target, held)

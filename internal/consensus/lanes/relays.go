@@ -41,7 +41,7 @@ func (o *owner) handleAcknowledgement(now time.Duration, sender protocol.PublicK
 	}
 	if index := slices.Index(held.awaitedRelays, sender); index >= 0 {
 		held.awaitedRelays = slices.Delete(held.awaitedRelays, index, index+1)
-		linkDelay := now - held.arrivedAt - o.store.config.Peers.GetRoundTrip(sender)
+		linkDelay := now - held.arrivedAt - o.store.config.Peers.GetRoundTrip(sender) - estimateJitter(o.store.window.roundTrip)
 		if linkDelay > o.getSlowRelayDelay() {
 			o.relays.markSlow(now, sender)
 		}

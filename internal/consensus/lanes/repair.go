@@ -260,6 +260,9 @@ func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.Public
 	if missing.isDemanded() {
 		source = missing.demand.source.Proposer
 	}
+	if missing.attemptCount == 0 && missing.isDemanded() && missing.lane.supplier != (protocol.PublicKey{}) {
+		return missing.lane.supplier
+	}
 	// Starting at the own index spreads the requests of a region over all holders.
 	selfIndex, _ := layout.validators.FindIndex(r.store.self)
 	selfIndex = max(0, selfIndex)

@@ -46,7 +46,7 @@ func (o *origin) getRank(now time.Duration, used *route) int {
 	switch {
 	case o.getHealth(used.ownership).isSuspect(now):
 		return 2
-	case now < used.congestedUntil:
+	case now < used.congestedUntil, o.selector.isSuspect(used.ownership.getKey()):
 		return 1
 	}
 	return 0
@@ -168,12 +168,16 @@ func (o *origin) isUsable(owned *ownership) bool {
 	return !owned.isFaulty && !owned.isWithheld() && (key == o.store.self || o.store.config.Peers.IsLive(key))
 }
 
-// findRegionRoute returns the first usable lane of assigned, or nil. It prefers an owner that does not lag, because
+// findRegionRoute returns the first usable lane of assigned, or nil. It prefers an owner that is no suspect and does not lag, because
 // a slow machine has a small window, and a bare quorum waits for every millisecond that it spends on a lane.
 func (o *origin) findRegionRoute(now time.Duration, assigned region) (first *route) {
+	// Without other regions to spill to, a standby replaces an owner that is late although it states no limit.
+	isSoleRegion := len(o.store.layouts[0].regions) == 1
 	for _, index := range assigned.owners {
 		if used := o.openRoute(index); now >= used.suspendedUntil && o.isUsable(used.ownership) {
-			if first = cmp.Or(first, used); !o.store.config.Peers.IsLagging(used.ownership.getKey()) {
+			isStalled := isSoleRegion && now < used.congestedUntil && now >= o.backlog.ownerLimitedUntil
+			key := used.ownership.getKey()
+			if first = cmp.Or(first, used); !isStalled && !o.store.config.Peers.IsLagging(key) && !o.selector.isSuspect(key) {
 				return used
 			}
 		}
@@ -226,7 +230,10 @@ func (o *origin) hasQueued() bool {
 func (o *origin) flush(now time.Duration) (effects effect.List) {
 	o.checkRoutes(now)
 	o.store.config.Statistics.BacklogUnits.Store(int64(o.backlog.units))
-	o.store.config.Statistics.Limit.Store(uint32(o.findLimit()))
+	limit := o.findLimit()
+	if o.store.config.Statistics.Limit.Store(uint32(limit)); limit != wire.LimitNone && o.backlog.getWait(now) >= minWait {
+		o.backlog.ownerLimitedUntil = now + maxWait
+	}
 	if !o.hasQueued() {
 		return nil
 	}

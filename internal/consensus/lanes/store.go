@@ -134,7 +134,7 @@ func (s *store) recordTransit(now time.Duration, held *lane, batch *heldBatch, s
 	default:
 		return
 	}
-	held.transit.recordBatch(now, batch.CutAtMs, detour)
+	held.transit.recordBatch(now, batch.CutAtMs, detour+estimateJitter(s.window.roundTrip))
 	s.queueing = s.measureQueueing(now)
 	s.window.recordQueueing(s.queueing)
 }
@@ -178,7 +178,9 @@ func (s *store) relayBatch(layout *Layout, held *heldBatch, priority sendqueue.P
 }
 
 func (s *store) finishHeight(now time.Duration, block Commit) {
-	s.commitCount, s.queueing = s.commitCount+1, s.measureQueueing(now)
+	if s.queueing = s.measureQueueing(now); !block.IsLeaderless {
+		s.commitCount++
+	}
 	s.window.deadRegionCount = s.countDeadRegions()
 	for _, named := range block.Ranges {
 		if held := s.openLane(named.Lane); held != nil {
@@ -191,7 +193,7 @@ func (s *store) finishHeight(now time.Duration, block Commit) {
 	}
 	storedSize := 0
 	for _, held := range s.lanes {
-		storedSize += held.dropExpired(s.commitCount)
+		storedSize, held.supplier = storedSize+held.dropExpired(s.commitCount), protocol.PublicKey{}
 	}
 	s.config.Statistics.Queueing.Store(int64(s.queueing))
 	s.config.Statistics.StoredBytes.Store(int64(storedSize))

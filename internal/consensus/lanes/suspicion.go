@@ -16,7 +16,7 @@ const (
 	suspicionFactor = 4
 )
 
-// suspicion follows a round that failed while this node pulled an owner's batches. An owner can send a proposer a
+// suspicion follows a round that waited while this node pulled an owner's batches. An owner can send a proposer a
 // whole window that nobody else has, so proposers take from a suspect's lanes only what a majority has reported.
 // It outlasts the term, because a faulty owner could otherwise fail a round in each. A correct one loses a block interval at most.
 type suspicion struct{ endMs, durationMs uint64 }

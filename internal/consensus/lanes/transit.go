@@ -13,6 +13,12 @@ const (
 	transitTimeout = 2 * time.Second
 )
 
+// estimateJitter returns how much the delay of a path varies without any queue. It is zero up to the round trips between continents.
+func estimateJitter(roundTrip time.Duration) time.Duration {
+	const usualRoundTrip = 200 * time.Millisecond
+	return max(0, roundTrip-usualRoundTrip) / 4
+}
+
 // delayFilter holds the latest queueing delays, oldest first.
 type delayFilter struct {
 	delays []time.Duration

@@ -35,7 +35,13 @@ func (p *Pacemaker) MeasureLag(now time.Duration, progress BlockProgress) peers.
 		return peers.Lag{IsLagging: true}
 	}
 	deadline, isDecided := p.decidedAt+maxExecutionLag, p.state.CommitCertificate() != nil
-	if !isDecided {
+	if isDecided && p.forwardDelay == 0 {
+		// One faulty relay can delay a batch past the decision, whereas a segment survives the loss of many shards.
+		if slices.ContainsFunc(progress.Proposals, func(proposed ProposalProgress) bool { return proposed.LacksShards }) {
+			deadline = p.decidedAt + maxDeliveryDelay
+		}
+		deadline = max(deadline, progress.ReceivedAt+2*maxExecutionLag)
+	} else if !isDecided {
 		if !p.HasAttempt() || !progress.IsExecuting || !p.current.HasBareQuorum() {
 			return peers.Lag{}
 		}

@@ -53,8 +53,8 @@ func TestFaultyValidatorsSuspendNoCorrectOne(t *testing.T) {
 			}
 			offerLoad(s, 100).runUntilSettled(t)
 			require.Positive(t, s.result.Counters["byzantine/"+falseReports.name])
-			require.Empty(t, hasWithdrawn, "correct validators withdrew their offers to propose")
 			t.Logf("%d faulty validators were suspended", countSuspended(t, s))
+			require.Empty(t, hasWithdrawn, "correct validators withdrew their offers to propose")
 		})
 	}
 }
