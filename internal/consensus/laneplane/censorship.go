@@ -20,11 +20,20 @@ const (
 	minOverdueDelay      = 2500 * time.Millisecond
 	minOverdueBlockCount = 3
 	backlogFactor        = 2
+	// repeatedOverdueDelay replaces the delay and the count after a bypass.
+	repeatedOverdueDelay = 800 * time.Millisecond
 	// maxSampleAge bounds the number of samples, and the rounds that one of them can fail.
 	maxSampleAge = 15 * time.Second
 	// Only its origin sends an excluded transaction again, which can miss one standby's block.
 	// That origin may be faulty, so such a sample is dropped after maxLaterRoundCount blocks of later rounds.
 	maxLaterRoundCount = 2
+	// Once a quorum has failed a round for omissions, the standbys propose for minBypass,
+	// and bypassFactor times as long as the last time if that ended within maxBypass.
+	minBypass    = 10 * time.Second
+	maxBypass    = 640 * time.Second
+	bypassFactor = 4
+	// maxAgreementDelay plus the time of a pull is less than a round takes to fail at its deadline.
+	maxAgreementDelay = 200 * time.Millisecond
 )
 
 // censorshipDetector notices that the proposers of a preferred region omit transactions. Reports cannot end that, because
@@ -33,8 +42,30 @@ type censorshipDetector struct {
 	// samples is in order of drawing.
 	samples   []watchedSample
 	sampledAt time.Duration
-	// blockCount and offeredUnits sum the blocks that committed in round 0, and the units that they held or had room for.
+	// blockCount and offeredUnits sum the blocks of the watched proposers, and the units that they held or had room for.
 	blockCount, offeredUnits int
+	// While isBypassing, every round 0 fails and the standbys are watched instead. The last bypass lasts or lasted until bypassUntil.
+	isBypassing                 bool
+	bypassUntil, bypassDuration time.Duration
+}
+
+// updateBypass takes whether most validators gave up round 0 of the committed height together with this node. One that
+// errs alone must not keep abstaining: faulty validators could then fail the rounds of correct proposers, and report them.
+func (d *censorshipDetector) updateBypass(now time.Duration, isShared bool) {
+	switch {
+	case d.isBypassing && (!isShared || now >= d.bypassUntil):
+		d.endBypass(now)
+	case !d.isBypassing && isShared:
+		if now >= d.bypassUntil+maxBypass {
+			d.bypassDuration = 0
+		}
+		d.bypassDuration = min(max(minBypass, bypassFactor*d.bypassDuration), maxBypass)
+		d.isBypassing, d.bypassUntil, d.samples = true, now+d.bypassDuration, nil
+	}
+}
+
+func (d *censorshipDetector) endBypass(now time.Duration) {
+	d.isBypassing, d.bypassUntil, d.samples = false, now, nil
 }
 
 // watchedSample is overdue once each of the detector's sums has reached its due value.
@@ -47,11 +78,15 @@ type watchedSample struct {
 }
 
 func (d *censorshipDetector) isOverdue(now time.Duration, sample watchedSample) bool {
+	if d.bypassDuration > 0 && !d.isBypassing && now < d.bypassUntil+maxBypass {
+		// Proposers that have been bypassed could otherwise keep every payment waiting just below the usual delay.
+		return now >= sample.drawnAt+repeatedOverdueDelay && d.offeredUnits >= sample.dueUnits
+	}
 	return now >= sample.drawnAt+minOverdueDelay && d.blockCount >= sample.dueBlockCount && d.offeredUnits >= sample.dueUnits
 }
 
 // watchCensorship takes a committed block of units before its batches are settled. It sets
-// isCensored for the next height if a transaction is overdue, and a block may still hold it.
+// isCensored for the next height during a bypass, or if a transaction is overdue and a block may still hold it.
 func (p *Plane) watchCensorship(now time.Duration, block dissemination.CommittedBlock, units int) effect.List {
 	d, head, next := &p.censorship, block.Head, p.next
 	if len(p.Next.Membership().Regions.Preferred) == 0 || !p.Next.IsValidator() {
@@ -59,14 +94,17 @@ func (p *Plane) watchCensorship(now time.Duration, block dissemination.Committed
 		return nil
 	}
 	isFirstRound := head.Certificate.Round == 0
-	if isFirstRound {
+	d.updateBypass(now, p.current.isCensorshipShared)
+	isBypassing := d.isBypassing
+	isWatched := isFirstRound || isBypassing && head.Header.ProposerIndex != protocol.NoProposer
+	if next.isCensored, next.censoredAt = isBypassing, now; isWatched {
 		d.blockCount, d.offeredUnits = d.blockCount+1, d.offeredUnits+max(units, p.getGuaranteedUnits())
 	}
 	var overdue protocol.Transactions
 	var kept []watchedSample
 	for _, sample := range d.samples {
 		isLaneOpen, isSettled := p.core.ClassifySample(sample.Sample)
-		if isSettled && !isFirstRound {
+		if isSettled && !isWatched {
 			sample.laterRoundCount++
 		}
 		if !isLaneOpen || sample.laterRoundCount >= maxLaterRoundCount || now > sample.drawnAt+maxSampleAge {
@@ -96,10 +134,16 @@ func (p *Plane) watchCensorship(now time.Duration, block dissemination.Committed
 			position := slices.Index(overdue, sample.Transaction)
 			return position >= 0 && !slices.Contains(positions, position)
 		})
-		if next.isCensored = len(positions) > 0; next.isCensored {
-			return effect.WakeAt(now)
+		switch {
+		case len(positions) == 0 || isBypassing != d.isBypassing:
+			return nil
+		case isBypassing:
+			// The standbys omit transactions too, and may have provoked the bypass.
+			d.endBypass(now)
+			return nil
 		}
-		return nil
+		next.isCensored, next.censoredAt = true, now
+		return effect.WakeAt(now)
 	}}}
 }
 

@@ -78,3 +78,21 @@ func TestProposerAnnouncesTwoPartsHoweverBusyItIs(t *testing.T) {
 	require.Equal(t, 2, countParts(200*time.Millisecond))
 	require.Equal(t, 2, countParts(800*time.Millisecond))
 }
+
+func TestBypassGrowsWhileAQuorumAgreesAndEndsOtherwise(t *testing.T) {
+	var detector censorshipDetector
+	detector.updateBypass(time.Second, false)
+	require.False(t, detector.isBypassing)
+
+	for _, step := range []struct{ startAt, expectedDuration time.Duration }{{time.Second, minBypass}, {time.Minute, bypassFactor * minBypass}, {time.Hour, minBypass}} {
+		detector.updateBypass(step.startAt, true)
+		detector.updateBypass(step.startAt+step.expectedDuration-1, true)
+		require.True(t, detector.isBypassing)
+		detector.updateBypass(step.startAt+step.expectedDuration, true)
+		require.False(t, detector.isBypassing)
+	}
+
+	detector.updateBypass(2*time.Hour, true)
+	detector.updateBypass(2*time.Hour, false)
+	require.False(t, detector.isBypassing)
+}

@@ -67,6 +67,9 @@ type heightState struct {
 	report                              tipsReport
 	// isCensored is dissemination.Status.IsCensored.
 	isCensored bool
+	// censoredAt is when isCensored was set. isCensorshipShared means that a quorum then ended round 0 sooner than a deadline could.
+	censoredAt         time.Duration
+	isCensorshipShared bool
 }
 
 func newHeightState(view *peers.View) *heightState {
@@ -154,6 +157,9 @@ func (p *Plane) EnterRound(now time.Duration, failure dissemination.RoundFailure
 	}
 	p.current.hasFailedWithRanges, p.current.closing = p.current.hasNamedRanges, nil
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
+	if state := p.current; state.isCensored && p.State.Round() == 1 {
+		state.isCensorshipShared = now < state.censoredAt+maxAgreementDelay+state.pullTime
+	}
 	p.core.EnterRound()
 	p.core.RecordLateBlock(now)
 	return nil

@@ -260,8 +260,13 @@ func (r *repairer) chooseHolder(now time.Duration, missing *gap) protocol.Public
 	if missing.isDemanded() {
 		source = missing.demand.source.Proposer
 	}
-	if missing.attemptCount == 0 && missing.isDemanded() && missing.lane.supplier != (protocol.PublicKey{}) {
-		return missing.lane.supplier
+	if missing.attemptCount == 0 && missing.isDemanded() {
+		switch {
+		case missing.lane.supplier != protocol.PublicKey{}:
+			return missing.lane.supplier
+		case source == missing.lane.ownership.getKey() && source != r.store.self:
+			return source // A proposer may have named a batch of its own that it has sent to nobody.
+		}
 	}
 	// Starting at the own index spreads the requests of a region over all holders.
 	selfIndex, _ := layout.validators.FindIndex(r.store.self)

@@ -33,23 +33,31 @@ func newFaultyRegionScenario(t *seededTest, interval, duration time.Duration, fa
 func TestFaultyPreferredRegionCensorsForSecondsAtMost(t *testing.T) {
 	t.Parallel()
 	for _, interval := range []time.Duration{shortBlockInterval, time.Second} {
-		// An origin has to send an excluded transaction again, which can miss the standby's blocks once.
-		for _, selected := range []struct {
-			faulty     behavior
-			maxLatency time.Duration
-		}{{omittedRanges, maxBlockGap}, {excludedRanges, 2 * maxBlockGap}} {
-			runCaseOnSeeds(t, fmt.Sprint(selected.faulty.name, "_at_", interval), func(t *seededTest) {
-				s := newFaultyRegionScenario(t, interval, 16*time.Second, selected.faulty)
+		for _, faulty := range []behavior{omittedRanges, excludedRanges} {
+			runCaseOnSeeds(t, fmt.Sprint(faulty.name, "_at_", interval), func(t *seededTest) {
+				s := newFaultyRegionScenario(t, interval, 16*time.Second, faulty)
 				load := offerLoad(s, 50)
 				require.Less(t, measureLongestGap(s, s.plan.faultsEndAt), 2*time.Second)
 				t.requireNoViolation(s.result)
-				require.Positive(t, s.result.Counters["byzantine/"+selected.faulty.name])
+				require.Positive(t, s.result.Counters["byzantine/"+faulty.name])
 				require.Zero(t, len(load.pending)+load.refusedCount, "payments are unsettled")
-				require.Zero(t, load.findLastExcess(selected.maxLatency), "a payment is late")
+				require.Zero(t, load.findLastExcess(maxBlockGap), "a payment is late")
 				countSuspended(t, s)
 			})
 		}
 	}
+}
+
+// The first bypass lasts 10 s, and the second outlasts the load.
+func TestStandbysKeepProposingWhileThePreferredRegionCensors(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		s := newFaultyRegionScenario(t, shortBlockInterval, 32*time.Second, excludedRanges)
+		load := offerLoad(s, 50)
+		s.runTicksUntil(loadStartAt + 35*time.Second)
+		t.requireNoViolation(s.result)
+		require.Zero(t, len(load.pending)+load.refusedCount, "payments are unsettled")
+		require.Less(t, load.findLastExcess(2*time.Second), loadStartAt+20*time.Second)
+	})
 }
 
 func TestFaultyOwnersFailNoRoundOfACorrectPreferredRegion(t *testing.T) {

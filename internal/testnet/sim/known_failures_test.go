@@ -74,7 +74,7 @@ var knownFailures = map[string][]knownFailure{
 		{"too many transactions are forwarded again", 1, 40, 8},
 	},
 	"TestLanesKeepTheirThroughputOnLongPaths": {
-		{"payments are refused", 40, 40, unbounded},
+		{"payments are refused", 10, 40, unbounded},
 	},
 	"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum": {
 		{"sends link states", 4, 40, 750},
