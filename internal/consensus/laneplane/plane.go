@@ -17,6 +17,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// rejoinDuration is how long validators that return after a failure may lag.
+const rejoinDuration = 10 * time.Second
+
 // Proposers is the part of *pacemaker.Pacemaker that a Plane reads.
 type Proposers interface {
 	dissemination.Proposers
@@ -45,6 +48,9 @@ type Plane struct {
 	dissemination.Height
 	// activeAt is the time of the last message or step.
 	activeAt time.Duration
+	// Until sparesLaggardsUntil, a bare quorum waits for its slowest member, or the failed validators catch up. Otherwise
+	// lag is a sign of overload, in which further lanes and fewer relays would cost a third of the goodput.
+	sparesLaggardsUntil time.Duration
 	// suspended holds the validator indexes of the suspended proposers.
 	suspended []int
 }
@@ -105,6 +111,9 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 	}
 	p.Height, p.current, p.next = height, p.next, newHeightState(height.Next)
 	p.blockLimit.beginHeight()
+	if height.Current.HasBareQuorum() && height.Current.ExceedsOneThird(height.Current.HasVotedAtParent) {
+		p.sparesLaggardsUntil = now + rejoinDuration
+	}
 	p.suspended = height.Parent.System.Proposers.ListSuspended(height.Current.Validators(), height.Current.Height())
 	var roundTrip time.Duration
 	if farthestFirst := height.Current.OtherKeys(); len(farthestFirst) > 0 {
@@ -309,7 +318,7 @@ func (v validatorPeers) IsLive(key protocol.PublicKey) bool {
 
 func (v validatorPeers) IsLagging(key protocol.PublicKey) bool {
 	index, isValidator := v.plane.Current.Validators().FindIndex(key)
-	return isValidator && !v.plane.Current.IsOffering(index)
+	return isValidator && !v.plane.Current.IsOffering(index) && v.plane.activeAt < v.plane.sparesLaggardsUntil
 }
 
 func (v validatorPeers) GetRoundTrip(key protocol.PublicKey) time.Duration {

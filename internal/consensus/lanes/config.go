@@ -26,7 +26,7 @@ const FlushInterval = 25 * time.Millisecond
 type Peers interface {
 	// IsLive reports whether the validator has voted recently, and is neither about to stop nor suspended.
 	IsLive(key protocol.PublicKey) bool
-	// IsLagging reports whether the validator has paused its turns, as one does that is slow or has just caught up.
+	// IsLagging reports whether the validator is slow or has just caught up, while so many have failed that this matters.
 	IsLagging(key protocol.PublicKey) bool
 	GetRoundTrip(key protocol.PublicKey) time.Duration
 }

@@ -69,16 +69,13 @@ func TestIdleOriginSendsABurstAtOnceUnlessItsLanesWereLate(t *testing.T) {
 	require.True(t, n.planes[20].GetStatus().HasQueued)
 }
 
-func TestIdleOriginAvoidsARegionWhoseBatchesHaveStopped(t *testing.T) {
-	n := newRegionalNetwork(t)
-	n.submitSteadily(1, 1, 2*time.Second)
+func TestIdleOriginSendsNoBurstToARegionWhoseBatchesHaveStopped(t *testing.T) {
+	n := newNetwork(t, 100, listRegionNames(50, 50))
+	n.submitSteadily(10, 1, 2*time.Second)
 	n.runFor(300 * time.Millisecond)
-	n.submitTransfers(3, 1)
-	n.runFor(2 * outageDuration)
-	n.submitTransfers(2, 1)
-	n.runFor(testRoundTrip)
-	require.Equal(t, []int{4}, n.listRecipients(3, wire.KindLaneForward))
-	require.Equal(t, []int{0}, n.listRecipients(2, wire.KindLaneForward))
+	n.submitTransfers(20, maxBatchUnits)
+	require.LessOrEqual(t, n.planes[20].origin.openRoute(0).unechoedUnits, burstCredit)
+	require.False(t, n.planes[20].GetStatus().HasQueued)
 }
 
 func TestOriginPrefersAnOwnerThatDoesNotLag(t *testing.T) {

@@ -11,12 +11,12 @@ const (
 	minInterruption      = 200 * time.Millisecond
 	interruptionGapCount = 8
 	arrivalPeriod        = time.Second
-	// outageDuration lasts until votes show who is live. A region that has only run out of traffic loses a round trip for that long.
+	// outageDuration lasts until votes show who is live.
 	outageDuration = time.Second
 )
 
 // regionHealth is what an origin knows about the lanes of one region. It outlasts a term, so that a busy origin keeps its
-// credit at a hand-over. Owners and standbys often fail together, and trying them in turn would cost an echo timeout each.
+// credit at a hand-over.
 type regionHealth struct {
 	// echoed counts this node's units in the region's batches, and arrivals all of those batches.
 	echoed, arrivals meter
@@ -24,8 +24,8 @@ type regionHealth struct {
 	promptAt time.Duration
 }
 
-// isSuspect reports whether the region's owners may have stopped. Every
-// origin sees an interruption, so an idle one loses no transaction to learn it.
+// isSuspect reports whether the region's owners may have stopped, so that they get nothing on trust. They keep their
+// rank: full links interrupt lanes too, and origins that then changed regions lost up to half of the goodput.
 func (h *regionHealth) isSuspect(now time.Duration) bool {
 	if h.arrivals.sum < interruptionGapCount {
 		return false

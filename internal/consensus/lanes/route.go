@@ -41,12 +41,9 @@ type route struct {
 
 func (o *origin) getHealth(owned *ownership) *regionHealth { return &o.regions[owned.getRegion()] }
 
-// getRank returns 0 for a prompt route, 1 for a congested one, and 2 for one whose owner may have stopped.
+// getRank returns 0 for a prompt route, and otherwise 1.
 func (o *origin) getRank(now time.Duration, used *route) int {
-	switch {
-	case o.getHealth(used.ownership).isSuspect(now):
-		return 2
-	case now < used.congestedUntil, o.selector.isSuspect(used.ownership.getKey()):
+	if now < used.congestedUntil || o.selector.isSuspect(used.ownership.getKey()) {
 		return 1
 	}
 	return 0
