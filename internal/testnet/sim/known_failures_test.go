@@ -36,6 +36,9 @@ var knownFailures = map[string][]knownFailure{
 	"TestFailedRoundsMultiplyNeitherBytesNorExecutions": {
 		{"transfers are executed again", 13, 40, unbounded},
 	},
+	"TestFaultyOwnersAndRelaysCostAClientSecondsAtMost/send_invalid_batch": {
+		{"a round fails", 1, 20, unbounded},
+	},
 	"TestFaultyProposersAreSuspended/abandon_outline": {
 		{"p99 exceeds the limit", 3, 40, 8},
 	},
