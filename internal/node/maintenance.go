@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -18,8 +17,8 @@ import (
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/votingkey"
 	"nerova.example/ledger/internal/storage/signer"
-	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 )
@@ -61,7 +60,7 @@ func (n *Node) openMaintenance(signer votingkey.Key) (err error) {
 
 // startMaintenance starts goroutines that end with the event loop.
 func (n *Node) startMaintenance() {
-	var monitor catchup.Monitor
+	var monitor recovery.Monitor
 	progressLog := rate.Sometimes{Interval: progressLogInterval}
 	n.loop.workers.Go(func() { n.snapshots.Run(n.loop.lifetime) })
 	n.loop.workers.Go(n.expirePinnedState)
@@ -97,7 +96,7 @@ func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
 	n.loop.workers.Go(func() { periodic.RunTask(n.loop.lifetime, interval, task) })
 }
 
-func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {
+func (n *Node) superviseCatchUp(monitor *recovery.Monitor, progressLog *rate.Sometimes) {
 	var status nodeinfo.Status
 	var requiresAdvancingNetwork, canVoteAfterReplay bool
 	if mode := n.availability.Load().Mode; mode == nodeinfo.ModeCatchingUp {
@@ -120,7 +119,7 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		status.NetworkHeight = latest.Header.Height
 		// A snapshot fences a remaining member, so a quorum must be advancing without it.
 		if _, requiresAdvancingNetwork = latest.NextValidators.FindIndex(status.PublicKey); requiresAdvancingNetwork {
-			status.NetworkHeight = catchup.FindQuorumHeight(latest.NextValidators, status.Peers)
+			status.NetworkHeight = recovery.FindQuorumHeight(latest.NextValidators, status.Peers)
 		}
 	}
 	if status.NetworkHeight <= status.Header.Height {
@@ -128,20 +127,18 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 		n.maintenance.progress.Store(nil)
 		return
 	}
-	monitor.AddSample(catchup.Sample{
-		Time: n.loop.Now(), Height: status.Header.Height, NetworkHeight: status.NetworkHeight, CanVoteAfterReplay: canVoteAfterReplay,
+	monitor.AddSample(recovery.Sample{
+		Time: n.loop.Now(), Height: status.Header.Height, NetworkHeight: status.NetworkHeight,
+		CanVoteAfterReplay: canVoteAfterReplay, RequiresAdvancingNetwork: requiresAdvancingNetwork,
 	})
 	progress := monitor.GetProgress()
 	n.maintenance.progress.Store(&progress)
 	progressLog.Do(func() {
 		n.logger.Info("catching up", "height", status.Header.Height, "network_height", status.NetworkHeight, "progress", progress.String())
 	})
-	if requiresAdvancingNetwork && monitor.IsNetworkStalled() {
-		return
-	}
 	settings, stateSize := n.maintenance.options.Config.Sync, n.storage.state.GetStatistics().LiveSize
-	if reason := monitor.FindSnapshotReason(settings, status.Peers, stateSize); reason != "" {
-		n.loop.stop(fmt.Errorf("%w: %s", errSnapshotNeeded, reason))
+	if need := monitor.Plan(settings, status.Peers, stateSize); need != nil {
+		n.loop.stop(need)
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
 var (
-	errSnapshotNeeded  = errors.New("a snapshot is needed")
 	errRepairRequested = errors.New("the operator requested a repair")
 	errRecordReadable  = errors.New("the signing record, its mark or a saved block body is readable again")
 )
@@ -22,13 +22,15 @@ func PrepareRecovery(home string, cause error) (isRecoverable bool, err error) {
 	isAny := func(targets ...error) bool {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(cause, target) })
 	}
-	switch {
+	switch need, isNeed := errors.AsType[*recovery.Need](cause); {
 	case vfs.IsSpaceError(cause):
 		return true, nil
 	case isAny(errRepairRequested, datadir.ErrReportDamaged):
 		return true, datadir.RequestRepair(home)
-	case isAny(errSnapshotNeeded, state.ErrCorrupt, state.ErrImportIncomplete):
-		return true, datadir.RequestSnapshot(home, cause.Error())
+	case isNeed:
+		return true, datadir.RequestSnapshot(home, need.Cause, cause.Error())
+	case isAny(state.ErrCorrupt, state.ErrImportIncomplete):
+		return true, datadir.RequestSnapshot(home, recovery.CauseStateDamaged, cause.Error())
 	}
 	return isAny(blocklog.ErrCorrupt, errRecordReadable), nil
 }

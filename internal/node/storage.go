@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 )
 
@@ -96,8 +97,8 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil {
 		return 0, err
 	} else if request != nil {
-		// PrepareRecovery stores this text as the reason if the request came from a failed lookup.
-		return 0, fmt.Errorf("%w: %s", errSnapshotNeeded, request.Reason)
+		// PrepareRecovery stores this cause and reason if the request came from a failed lookup.
+		return 0, recovery.NewNeed(request.Cause, "%s", request.Reason)
 	}
 	if s.state, err = openState(options, document, log); err != nil {
 		return 0, err
@@ -110,7 +111,7 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	case errors.Is(err, blocklog.ErrNotCommitted):
 		return 0, fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)
 	case errors.Is(err, blocklog.ErrPruned):
-		return 0, fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
+		return 0, recovery.NewNeed(recovery.CauseLogGap, "the block log does not continue the state: %w", err)
 	case err != nil:
 		return 0, err
 	}
@@ -187,7 +188,7 @@ func openState(options Options, document *genesis.Document, log *blocklog.Log) (
 		return store, err
 	}
 	if settings := options.Config.Sync; log.EarliestHeight() > 1 || (settings.AllowSnapshots && log.Height() > settings.MinSnapshotGap) {
-		return nil, fmt.Errorf("%w: %w at height %d", errSnapshotNeeded, datadir.ErrStateMissing, log.Height())
+		return nil, recovery.NewNeed(recovery.CauseStateMissing, "the state is missing at height %d", log.Height())
 	}
 	if err := importGenesisState(directory, document, options.Config.GenesisBalances); err != nil {
 		return nil, err
@@ -199,7 +200,7 @@ func importGenesisState(directory string, document *genesis.Document, balancesPa
 	balances := entryfile.IterateSlice(nil)
 	if balancesPath != "" {
 		if _, err := os.Stat(balancesPath); errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("%w: %w: %w", errSnapshotNeeded, datadir.ErrBalancesMissing, err)
+			return recovery.NewNeed(recovery.CauseStateMissing, "the file that genesis_balances names is missing: %w", err)
 		}
 		balances = entryfile.Read(balancesPath)
 	}
@@ -209,7 +210,7 @@ func importGenesisState(directory string, document *genesis.Document, balancesPa
 	case root == document.StateRoot:
 		return nil
 	case balancesPath == "":
-		return errors.Join(fmt.Errorf("%w: genesis_balances is not set", errSnapshotNeeded), vfs.RemoveContents(vfs.OS, directory))
+		return errors.Join(recovery.NewNeed(recovery.CauseStateMissing, "genesis_balances is not set"), vfs.RemoveContents(vfs.OS, directory))
 	default:
 		return errors.Join(fmt.Errorf("genesis_balances %q gives state root %s, but genesis.json names %s",
 			balancesPath, root, document.StateRoot), vfs.RemoveContents(vfs.OS, directory))

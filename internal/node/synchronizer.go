@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 )
@@ -43,7 +44,7 @@ type Synchronizer struct {
 	// unusableSize is the space on the block log's volume that counted as available when a probe failed, as under a quota.
 	unusableSize atomic.Int64
 	// request is nil unless a snapshot is needed.
-	request     *datadir.SnapshotRequest
+	request     *recovery.Request
 	stateHeight uint64
 	// reason names the current step.
 	reason atomic.Pointer[string]

@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
 // stateRebuild is an execution of the whole block log into a second state. It runs in the
@@ -24,12 +25,21 @@ type stateRebuild struct {
 	retryAt time.Time
 }
 
-// startRebuild does nothing if the node lacks blocks, or a rebuild is running, is complete or has just failed.
+func (s *Synchronizer) getRebuildProgress() recovery.Progress {
+	switch r := &s.rebuild; {
+	case r.isRunning.Load():
+		return recovery.Running
+	case r.isComplete.Load():
+		return recovery.Succeeded
+	case time.Now().Before(r.retryAt) || s.storage.log.EarliestHeight() > 1:
+		return recovery.Unavailable
+	}
+	return recovery.Due
+}
+
+// startRebuild requires that the rebuild is due.
 func (s *Synchronizer) startRebuild(ctx context.Context) {
 	r, home, logger := &s.rebuild, s.options.Home, s.options.Logger
-	if r.isRunning.Load() || r.isComplete.Load() || time.Now().Before(r.retryAt) || s.storage.log.EarliestHeight() > 1 {
-		return
-	}
 	logger.Warn("rebuilding the state from genesis", "height", s.storage.log.Height())
 	ctx, cancel := context.WithCancel(ctx)
 	r.cancel = cancel
@@ -39,7 +49,7 @@ func (s *Synchronizer) startRebuild(ctx context.Context) {
 		defer cancel()
 		startedAt := time.Now()
 		err := datadir.StageState(home, func(directory string) error { return s.executeLog(ctx, directory) })
-		r.retryAt = time.Now().Add(time.Since(startedAt))
+		r.retryAt = time.Now().Add(max(time.Since(startedAt), minRetryInterval))
 		if r.isComplete.Store(err == nil); err != nil && ctx.Err() == nil {
 			logger.Error("cannot rebuild the state from genesis", "error", errors.Join(err, datadir.DiscardStagedState(home)))
 		}
@@ -64,7 +74,8 @@ func (s *Synchronizer) finishRebuild(isNeeded bool) error {
 		return nil
 	}
 	s.rebuild.cancel()
-	if s.rebuild.worker.Wait(); !isNeeded || !s.rebuild.isComplete.Load() {
+	s.rebuild.worker.Wait()
+	if isComplete := s.rebuild.isComplete.Swap(false); !isNeeded || !isComplete {
 		return datadir.DiscardStagedState(s.options.Home)
 	}
 	s.options.Logger.Info("rebuilt the state from genesis", "height", s.storage.log.Height())

@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
 func TestRebuildDoesNotPreemptAMutualRepair(t *testing.T) {
@@ -22,16 +23,17 @@ func TestRebuildDoesNotPreemptAMutualRepair(t *testing.T) {
 		require.NoError(t, err)
 		s := &Synchronizer{options: Options{Home: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, storage: &storage{log: log}}
 		s.options.Config = &config.Config{GenesisBalances: filepath.Join(s.options.Home, "balances")}
-		checkState := s.newStateCheck()
+		s.request = &recovery.Request{Cause: recovery.CauseStateDamaged}
+		runPlan, startedAt := s.newPlanRunner(), time.Now()
 		hasStartedRebuildWithin := func(duration time.Duration) bool {
 			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Second) {
-				require.False(t, checkState(t.Context()))
+				require.False(t, runPlan(t.Context(), recovery.Offers{Elapsed: time.Since(startedAt)}))
 			}
 			s.rebuild.worker.Wait()
 			return s.rebuild.cancel != nil
 		}
 
 		require.False(t, hasStartedRebuildWithin(offerTimeout))
-		require.True(t, hasStartedRebuildWithin(2*minVerificationInterval))
+		require.True(t, hasStartedRebuildWithin(2*minRetryInterval))
 	})
 }

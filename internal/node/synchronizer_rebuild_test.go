@@ -9,10 +9,11 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
 func TestSnapshotDownloadEndsARebuild(t *testing.T) {
-	s := &Synchronizer{options: Options{Home: t.TempDir()}, request: &datadir.SnapshotRequest{}}
+	s := &Synchronizer{options: Options{Home: t.TempDir()}, request: &recovery.Request{}}
 	var stagedDirectory string
 	require.NoError(t, vfs.OS.MkdirAll(config.StateDirectory(s.options.Home)))
 	require.NoError(t, datadir.StageState(s.options.Home, func(directory string) error {

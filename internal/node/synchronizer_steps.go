@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"nerova.example/ledger/internal/config"
@@ -15,24 +16,21 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
-const (
-	// minVerificationInterval separates two verifications of a state that could not be read.
-	minVerificationInterval = 5 * time.Second
-	// rebuildDelay lets nodes that may run on their damaged states first try to repair each other, which is cheaper.
-	rebuildDelay = 30 * time.Second
-)
+// minRetryInterval separates two attempts to verify the state, and two to rebuild it.
+const minRetryInterval = 5 * time.Second
 
 // readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
 // snapshot will replace the state.
-func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
-	if request != nil && !request.CanKeepState() && !request.CanKeepVerifiedState() {
+func readStateHeight(home string, request *recovery.Request) uint64 {
+	if request != nil && (request.GetCondition() == recovery.Overwritten || request.GetCondition() == recovery.Detached) {
 		return math.MaxUint64
 	}
 	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{ReadOnly: true})
-	isMissing := errors.Is(err, state.ErrNotInitialized) && request != nil && request.IsForMissingState()
+	isMissing := errors.Is(err, state.ErrNotInitialized) && request != nil && request.GetCondition() == recovery.Suspect
 	if isMissing || errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrImportIncomplete) {
 		return math.MaxUint64
 	} else if err != nil {
@@ -76,16 +74,10 @@ func (s *Synchronizer) openClient(service signer.Service) *snapshot.Client {
 	settings := snapshot.Config{
 		Genesis: s.genesis, MaxVersion: supported[len(supported)-1].Version, Fetcher: s.network.fetcher,
 		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: service, PublicKey: s.key.PublicKey(),
-		SaveTarget: s.saveSnapshotTarget,
+		SaveTarget: s.saveSnapshotTarget, ShouldResume: s.newPlanRunner(),
 	}
 	if s.request != nil {
-		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
-		if s.request.CanKeepVerifiedState() {
-			settings.HasLocalState, settings.IsLocalStateIntact = true, s.newStateCheck()
-			settings.CanRunWithDamage = func() bool {
-				return s.stateHeight != math.MaxUint64 && (!s.hasFailedToOpenState || !s.rebuild.isRunning.Load())
-			}
-		}
+		settings.ResumeHeight = s.request.Height
 	}
 	client := snapshot.NewClient(settings)
 	s.client.Store(client)
@@ -97,30 +89,41 @@ func (s *Synchronizer) saveSnapshotTarget(height uint64) error {
 	if err := s.finishRebuild(false); err != nil {
 		return err
 	}
-	return datadir.SnapshotRequest{Reason: s.request.Reason, Height: &height}.Save(s.options.Home)
+	s.request.Height = &height
+	return datadir.SaveSnapshotRequest(s.options.Home, *s.request)
 }
 
-// newStateCheck returns a function that reads the whole local state. After a failure it returns
-// false for at least as long as that took, so that a peer's offer is noticed. It returns true
-// once a rebuilt state is ready.
-func (s *Synchronizer) newStateCheck() func(context.Context) bool {
-	var retryAt time.Time
-	rebuildAt := time.Now().Add(rebuildDelay)
-	return func(ctx context.Context) bool {
-		startedAt := time.Now()
-		if isRebuilt := s.rebuild.isComplete.Load(); isRebuilt || startedAt.Before(retryAt) {
-			return isRebuilt
+// newPlanRunner returns a function that performs the next action of recovery.Plan, and reports whether that is to resume.
+func (s *Synchronizer) newPlanRunner() func(context.Context, recovery.Offers) bool {
+	local := recovery.Local{HasManifest: s.stateHeight != math.MaxUint64, HasFailedToStart: s.hasFailedToOpenState, Jitter: rand.Float64()}
+	var verifyAt time.Time
+	return func(ctx context.Context, offers recovery.Offers) bool {
+		local.Condition, local.Rebuild = s.request.GetCondition(), s.getRebuildProgress()
+		if local.Verification == recovery.Unavailable && !time.Now().Before(verifyAt) {
+			local.Verification = recovery.Due
 		}
-		_, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(s.options.Home), func(float64) error { return ctx.Err() })
-		if err != nil && ctx.Err() == nil {
-			s.options.Logger.Warn("no peer offers a state, and the local one does not verify", "error", err)
-			if s.hasFailedToOpenState || s.stateHeight == math.MaxUint64 || time.Now().After(rebuildAt) {
-				s.startRebuild(ctx)
-			}
+		action := recovery.Plan(local, offers)
+		switch startedAt := time.Now(); action {
+		case recovery.VerifyState:
+			local.Verification = s.verifyState(ctx)
+			// The pause is as long as the verification, so that a peer's offer is noticed.
+			verifyAt = time.Now().Add(max(time.Since(startedAt), minRetryInterval))
+		case recovery.StartRebuild:
+			s.startRebuild(ctx)
+		case recovery.AwaitSnapshot, recovery.Resume:
 		}
-		retryAt = time.Now().Add(max(time.Since(startedAt), minVerificationInterval))
-		return err == nil
+		return action == recovery.Resume
 	}
+}
+
+func (s *Synchronizer) verifyState(ctx context.Context) recovery.Progress {
+	_, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(s.options.Home), func(float64) error { return ctx.Err() })
+	if err == nil {
+		return recovery.Succeeded
+	} else if ctx.Err() == nil {
+		s.options.Logger.Warn("no peer offers a state, and the local one does not verify", "error", err)
+	}
+	return recovery.Unavailable
 }
 
 // extendLog fetches the blocks between the log and the state, or else sets s.request.
@@ -132,8 +135,8 @@ func (s *Synchronizer) extendLog(ctx context.Context, client *snapshot.Client) e
 		err = client.ExtendLog(ctx, s.stateHeight)
 	}
 	if errors.Is(err, snapshot.ErrNoSource) {
-		s.request = &datadir.SnapshotRequest{Reason: damage}
-		return s.request.Save(s.options.Home)
+		s.request = &recovery.Request{Cause: recovery.CauseLogGap, Reason: damage}
+		return datadir.SaveSnapshotRequest(s.options.Home, *s.request)
 	} else if err == nil {
 		s.options.Logger.Warn("repaired the block log", "damage", damage,
 			"first_height", logHeight+1, "last_height", s.stateHeight, "fetched_block_count", s.stateHeight-logHeight)

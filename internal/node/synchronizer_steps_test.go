@@ -15,12 +15,11 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
-	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/synchronization/snapshot"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 )
 
@@ -42,7 +41,7 @@ func newSynchronizerWithoutPeers(t *testing.T) *Synchronizer {
 }
 
 // runSnapshotRequest must run in a synctest bubble. It returns context.DeadlineExceeded if request is pending after 5 minutes.
-func runSnapshotRequest(t *testing.T, s *Synchronizer, request datadir.SnapshotRequest) error {
+func runSnapshotRequest(t *testing.T, s *Synchronizer, request recovery.Request) error {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -51,8 +50,8 @@ func runSnapshotRequest(t *testing.T, s *Synchronizer, request datadir.SnapshotR
 }
 
 func TestMissingStateIsRebuiltWithoutPeers(t *testing.T) {
-	// Earlier builds store the same reason.
-	request := datadir.SnapshotRequest{Reason: "open data: a snapshot is needed: the state is missing at height 22"}
+	// Release 5 stores no cause.
+	request := recovery.Request{Reason: "open data: a snapshot is needed: the state is missing at height 22"}
 	for name, removedPath := range map[string]string{"manifest": "manifest", "directory": "."} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,13 +71,17 @@ func TestMissingStateIsRebuiltWithoutPeers(t *testing.T) {
 
 func TestEverySnapshotRequestEndsWithoutPeers(t *testing.T) {
 	for name, test := range map[string]struct {
-		request  datadir.SnapshotRequest
+		request  recovery.Request
 		hasState bool
 	}{
-		"faster than a replay": {datadir.SnapshotRequest{Reason: "a snapshot is faster than replaying 60000 blocks at 9.0 blocks/s"}, true},
-		"pruned block":         {datadir.SnapshotRequest{Reason: "peers have pruned block 1"}, true},
-		"selected target":      {datadir.SnapshotRequest{Reason: state.ErrCorrupt.Error(), Height: new(uint64(7))}, false},
-		"corrected setting":    {datadir.SnapshotRequest{Reason: "genesis_balances is not set"}, false},
+		"long replay":   {recovery.Request{Cause: recovery.CauseLongReplay}, true},
+		"blocks pruned": {recovery.Request{Cause: recovery.CauseBlocksPruned}, true},
+		"state missing": {recovery.Request{Cause: recovery.CauseStateMissing}, false},
+		// Release 5 stores these.
+		"faster than a replay": {recovery.Request{Reason: "a snapshot is faster than replaying 60000 blocks at 9.0 blocks/s"}, true},
+		"pruned block":         {recovery.Request{Reason: "peers have pruned block 1"}, true},
+		"selected target":      {recovery.Request{Reason: state.ErrCorrupt.Error(), Height: new(uint64(7))}, false},
+		"corrected setting":    {recovery.Request{Reason: "genesis_balances is not set"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -86,8 +89,10 @@ func TestEverySnapshotRequestEndsWithoutPeers(t *testing.T) {
 				if !test.hasState {
 					require.NoError(t, vfs.RemoveContents(vfs.OS, config.StateDirectory(s.options.Home)))
 				}
-				err := runSnapshotRequest(t, s, test.request)
-				knownissue.ExpectFailure(t, context.DeadlineExceeded.Error(), func(t require.TestingT) { require.NoError(t, err) })
+				require.NoError(t, runSnapshotRequest(t, s, test.request))
+				summary, err := state.Verify(vfs.OS, config.StateDirectory(s.options.Home))
+				require.NoError(t, err)
+				require.Equal(t, s.genesis.Header.StateRoot, summary.Root)
 			})
 		})
 	}

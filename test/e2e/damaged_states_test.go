@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
@@ -30,7 +31,7 @@ func TestValidatorsWithDifferentDamagedPagesRepairEachOther(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "pages"), pages, 0o600))
 		_, damage := state.Verify(vfs.OS, directory)
 		require.ErrorIs(t, damage, state.ErrCorrupt)
-		require.NoError(t, datadir.RequestSnapshot(n.getHome(index), damage.Error()))
+		require.NoError(t, datadir.RequestSnapshot(n.getHome(index), recovery.CauseStateDamaged, damage.Error()))
 		// With the balances, a validator could instead rebuild its state from genesis, after the
 		// delay that TestRebuildDoesNotPreemptAMutualRepair requires.
 		editConfig(t, n.getHome(index), func(settings *config.Config) { settings.GenesisBalances = "" })

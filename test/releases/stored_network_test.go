@@ -22,6 +22,7 @@ import (
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/test/releases"
 )
@@ -76,7 +77,7 @@ func TestStoredFaultReportsKeepEveryField(t *testing.T) {
 			"bravo/data/evidence.jsonl":  new(protocol.Evidence),
 			"bravo/data/divergence.json": new(nodeinfo.Divergence),
 			"charlie/data/conflict.json": new(catchup.ConflictError),
-			"reader/data/snapshot.json":  new(datadir.SnapshotRequest),
+			"reader/data/snapshot.json":  new(recovery.Request),
 		} {
 			require.NoError(t, json.Unmarshal(network.readFile(path), value))
 			encoded, err := json.Marshal(value)

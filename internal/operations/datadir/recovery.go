@@ -9,25 +9,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
-// SnapshotRequest is the content of snapshot.json. While that file exists, a
-// node loads a snapshot instead of opening its state.
-type SnapshotRequest struct {
-	Reason string `json:"reason"`
-	// Height is that of the state being downloaded, once it is selected.
-	Height *uint64 `json:"height,omitempty"`
-}
-
-// Save durably writes the request.
-func (r SnapshotRequest) Save(home string) error {
-	data, err := json.Marshal(r)
+// SaveSnapshotRequest durably writes the request.
+func SaveSnapshotRequest(home string, request recovery.Request) error {
+	data, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
@@ -35,20 +26,20 @@ func (r SnapshotRequest) Save(home string) error {
 }
 
 // LoadSnapshotRequest returns nil if there is no request.
-func LoadSnapshotRequest(home string) (*SnapshotRequest, error) {
+func LoadSnapshotRequest(home string) (*recovery.Request, error) {
 	data, err := readOptionalFile(config.SnapshotRequestPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if errors.Is(err, syscall.EIO) {
-		return &SnapshotRequest{Reason: unreadableReason}, nil
+		return &recovery.Request{Cause: recovery.CauseStateDamaged, Reason: "the snapshot request is unreadable"}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	var request SnapshotRequest
+	var request recovery.Request
 	if err := json.Unmarshal(data, &request); err != nil {
 		// The content only speeds up a resumption.
-		request = SnapshotRequest{Reason: "an earlier snapshot is incomplete"}
+		request = recovery.Request{Cause: recovery.CauseStateDamaged, Reason: "an earlier snapshot is incomplete"}
 	}
 	return &request, nil
 }
@@ -63,50 +54,23 @@ func RemoveSnapshotRequest(home string) error {
 
 // RequestSnapshot makes the next start load a snapshot. It then renames each of
 // obsoletePaths that exists; nothing is deleted. The node must be stopped.
-func RequestSnapshot(home, reason string, obsoletePaths ...string) error {
+func RequestSnapshot(home string, cause recovery.Cause, reason string, obsoletePaths ...string) error {
 	lock, err := lockHome(home)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	if !pathExists(config.SnapshotRequestPath(home)) {
-		if err := (SnapshotRequest{Reason: reason}).Save(home); err != nil {
+		if err := SaveSnapshotRequest(home, recovery.Request{Cause: cause, Reason: reason}); err != nil {
 			return err
 		}
 	}
 	return renameWithTimestamp(obsoletePaths...)
 }
 
-const (
-	repairReason     = "the operator requested a repair"
-	unreadableReason = "the snapshot request is unreadable"
-)
-
 // RequestRepair is RequestSnapshot that also ends the stop after a divergence.
 func RequestRepair(home string) error {
-	return RequestSnapshot(home, repairReason, config.DivergencePath(home))
-}
-
-// ErrBalancesMissing is the reason for a snapshot that the node gives up while no peer offers one, to look for the file again.
-var ErrBalancesMissing = errors.New("the file that genesis_balances names is missing")
-
-// ErrStateMissing is the reason for a snapshot if the node has blocks but no state.
-var ErrStateMissing = errors.New("the state is missing")
-
-// IsForMissingState reports whether the reason is ErrStateMissing.
-func (r SnapshotRequest) IsForMissingState() bool {
-	return strings.Contains(r.Reason, ErrStateMissing.Error())
-}
-
-// CanKeepState reports whether the request found no damage in the local state, and has not begun to replace it.
-func (r SnapshotRequest) CanKeepState() bool {
-	return (r.Reason == repairReason || strings.Contains(r.Reason, ErrBalancesMissing.Error())) && r.Height == nil
-}
-
-// CanKeepVerifiedState reports whether the request followed a failed read of the local state or of
-// the request, and has not begun to replace it. The failure may have been transient.
-func (r SnapshotRequest) CanKeepVerifiedState() bool {
-	return (strings.Contains(r.Reason, state.ErrCorrupt.Error()) || strings.Contains(r.Reason, unreadableReason) || r.IsForMissingState()) && r.Height == nil
+	return RequestSnapshot(home, recovery.CauseRepair, "the operator requested a repair", config.DivergencePath(home))
 }
 
 // renameWithTimestamp durably appends the current time to the name of each file that exists.

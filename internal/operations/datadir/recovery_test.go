@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/synchronization/recovery"
 )
 
 func FuzzLoadSnapshotRequest(f *testing.F) {
@@ -20,7 +21,7 @@ func FuzzLoadSnapshotRequest(f *testing.F) {
 		expected, err := LoadSnapshotRequest(home)
 		require.NoError(t, err)
 		require.NotNil(t, expected, "a damaged request must still keep the node from its incomplete state")
-		require.NoError(t, expected.Save(home))
+		require.NoError(t, SaveSnapshotRequest(home, *expected))
 		actual, err := LoadSnapshotRequest(home)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -28,16 +29,16 @@ func FuzzLoadSnapshotRequest(f *testing.F) {
 }
 
 func TestRepairKeepsOnlyAnUnchangedAndUndamagedState(t *testing.T) {
-	for _, earlier := range []*SnapshotRequest{nil, {Reason: "the state is corrupt"}, {Reason: repairReason, Height: new(uint64(7))}} {
+	for _, earlier := range []*recovery.Request{nil, {Cause: recovery.CauseStateDamaged}, {Cause: recovery.CauseRepair, Height: new(uint64(7))}} {
 		home := t.TempDir()
 		require.NoError(t, os.WriteFile(config.GenesisPath(home), nil, 0o600))
 		require.NoError(t, os.MkdirAll(config.DataDirectory(home), 0o700))
 		if earlier != nil {
-			require.NoError(t, earlier.Save(home))
+			require.NoError(t, SaveSnapshotRequest(home, *earlier))
 		}
 		require.NoError(t, RequestRepair(home))
 		request, err := LoadSnapshotRequest(home)
 		require.NoError(t, err)
-		require.Equal(t, earlier == nil, request.CanKeepState(), earlier)
+		require.Equal(t, earlier == nil, request.GetCondition() == recovery.Intact, earlier)
 	}
 }

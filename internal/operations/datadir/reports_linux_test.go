@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 )
 
@@ -20,7 +21,7 @@ func TestUnreadableReportsDoNotPreventTheStart(t *testing.T) {
 	request, err := LoadSnapshotRequest(home)
 	require.NoError(t, err)
 	require.NotNil(t, request)
-	require.True(t, request.CanKeepVerifiedState(), "a failed read proves no damage to the state")
+	require.Equal(t, recovery.Suspect, request.GetCondition(), "a failed read proves no damage to the state")
 	require.ErrorIs(t, CheckDivergenceReport(home), ErrReportDamaged)
 
 	isRepaired, err := RepairEvidence(home, protocol.Hash{})

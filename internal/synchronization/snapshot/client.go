@@ -11,10 +11,11 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 )
 
-// ErrLocalStateKept means that Config.HasLocalState is set and no peer offers a usable state. Nothing was changed.
+// ErrLocalStateKept means that Config.ShouldResume has ended the search for a snapshot.
 var ErrLocalStateKept = errors.New("no peer offers a state to replace the local one")
 
 // Config holds the components and settings of a Client.
@@ -31,13 +32,8 @@ type Config struct {
 	Signer    signer.Service
 	PublicKey protocol.PublicKey
 
-	// HasLocalState means that the node can continue without a snapshot.
-	HasLocalState bool
-	// IsLocalStateIntact, unless nil, must return true before that state is kept. It is called repeatedly.
-	IsLocalStateIntact func(context.Context) bool
-	// CanRunWithDamage, if it is set and returns true,
-	// keeps a state that is not intact while no validator can offer one and no block can commit.
-	CanRunWithDamage func() bool
+	// ShouldResume is called after each query while no snapshot is selected, and reports whether the node continues without one.
+	ShouldResume func(context.Context, recovery.Offers) bool
 	// ResumeHeight is the last argument of SaveTarget in an earlier process, or nil.
 	ResumeHeight *uint64
 	// SaveTarget durably records the height of the state that is being downloaded.
@@ -52,8 +48,6 @@ type Client struct {
 	config   Config
 	progress progressTracker
 
-	// canKeepState is Config.HasLocalState until the first target is selected.
-	canKeepState bool
 	resumeHeight *uint64
 	// minRetryHeight is above each target whose sources have failed.
 	minRetryHeight uint64
@@ -65,7 +59,7 @@ type Client struct {
 
 // NewClient returns a Client that uses the peers of config.Fetcher.
 func NewClient(config Config) *Client {
-	c := &Client{Fetcher: config.Fetcher, config: config, canKeepState: config.HasLocalState}
+	c := &Client{Fetcher: config.Fetcher, config: config}
 	if height := config.ResumeHeight; height != nil && *height >= c.settings.CheckpointHeight {
 		c.resumeHeight = height
 	}
@@ -87,7 +81,6 @@ func (c *Client) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		c.canKeepState = false
 		if err := c.loadTarget(ctx, target); !errors.Is(err, ErrNoSource) {
 			return err
 		}

@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
@@ -203,7 +204,10 @@ func (r *receiver) runClient(ctx context.Context, from source, send sendFunc, co
 		return err
 	}
 	client := NewClient(Config{
-		Genesis: from.Genesis(), MaxVersion: r.maxVersion, HasLocalState: r.hasLocalState,
+		Genesis: from.Genesis(), MaxVersion: r.maxVersion,
+		ShouldResume: func(_ context.Context, offers recovery.Offers) bool {
+			return r.hasLocalState && r.resumeHeight == nil && recovery.Plan(recovery.Local{Condition: recovery.Intact}, offers) == recovery.Resume
+		},
 		FS: r.fs, StateDirectory: "/state", Log: log, Signer: record, PublicKey: r.key.PublicKey(),
 		ResumeHeight: r.resumeHeight, SaveTarget: func(height uint64) error { r.resumeHeight = &height; return nil },
 		Fetcher: NewFetcher(FetcherConfig{

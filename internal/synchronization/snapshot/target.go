@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 )
 
@@ -26,8 +26,6 @@ const (
 	// selectionTimeout is how long a Client waits for the network to commit the
 	// leased height, and for most sources to retain the same one.
 	selectionTimeout = 4 * time.Second
-	// unusableOfferTimeout is how long a Client that can keep its state tries offers that yield no target.
-	unusableOfferTimeout = time.Minute
 	// Intervals between two queries, before and after the target is selected.
 	selectionInterval = 200 * time.Millisecond
 	renewalInterval   = 10 * time.Second
@@ -37,8 +35,6 @@ const (
 func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, error) {
 	c.progress.beginStage(StageHistory)
 	var selection targetSelection
-	// The random part lets one node resume first, whose offer then keeps the others here.
-	damagedResumeDelay := comparisonTimeout + rand.N(comparisonTimeout)
 	for startedAt := time.Now(); ; {
 		if err := periodic.Sleep(ctx, selectionInterval); err != nil {
 			return protocol.CertifiedHeader{}, err
@@ -48,14 +44,10 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 			return protocol.CertifiedHeader{}, err
 		}
 		awaitsPeers := len(result.offers) < minComparedPeers && time.Since(startedAt) < comparisonTimeout && !c.hasEveryValidatorAnswered(result)
-		// The peers may be in a repair too, and waiting for this node's state.
-		if c.canKeepState && !awaitsPeers && (len(result.offers) == 0 || time.Since(startedAt) > unusableOfferTimeout) &&
-			(c.config.IsLocalStateIntact == nil || c.config.IsLocalStateIntact(ctx)) {
-			return protocol.CertifiedHeader{}, ErrLocalStateKept
-		}
-		// Nodes with different damage hold the whole state together, but only a running node offers its part.
-		if c.canKeepState && c.config.CanRunWithDamage != nil && c.config.CanRunWithDamage() && len(result.offers) == 0 && time.Since(startedAt) > damagedResumeDelay &&
-			slices.Contains(slices.Collect(maps.Values(result.hasRefused)), true) && c.isNetworkHalted(result) {
+		hasRefusal := slices.Contains(slices.Collect(maps.Values(result.hasRefused)), true)
+		if c.config.ShouldResume(ctx, recovery.Offers{
+			Elapsed: time.Since(startedAt), Count: len(result.offers), AwaitsPeers: awaitsPeers, AreValidatorsRecovering: hasRefusal && c.isNetworkHalted(result),
+		}) {
 			return protocol.CertifiedHeader{}, ErrLocalStateKept
 		}
 		if len(result.offers) == 0 || awaitsPeers {

@@ -1,8 +1,7 @@
-package catchup
+package recovery
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +29,8 @@ type Sample struct {
 	Height, NetworkHeight uint64
 	// CanVoteAfterReplay means that the node is a validator that only a snapshot would fence.
 	CanVoteAfterReplay bool
+	// RequiresAdvancingNetwork means that the node has missed a change of the set and remains a member, whom a snapshot would fence.
+	RequiresAdvancingNetwork bool
 }
 
 // Monitor measures one period of block catch-up, and decides whether a snapshot
@@ -92,30 +93,33 @@ func (m *Monitor) IsNetworkStalled() bool {
 	return m.samples[len(m.samples)-1].NetworkHeight <= max(m.samples[0].NetworkHeight, m.maxEarlierNetworkHeight)
 }
 
-// FindSnapshotReason returns why the node should load a snapshot, or "".
-func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer, stateSize int64) string {
+// Plan returns why the node should load a snapshot, or nil if it should replay.
+func (m *Monitor) Plan(settings config.Sync, peers []nodeinfo.Peer, stateSize int64) *Need {
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
 	if !settings.CanSkipBlocksAfter(last.Height) || last.Time-first.Time < rateWindow {
-		return ""
+		return nil
 	}
 	// A validator is fenced after skipping blocks, so it replays if the network may be waiting for it.
 	isNetworkStalled := m.IsNetworkStalled()
+	if isNetworkStalled && last.RequiresAdvancingNetwork {
+		return nil
+	}
 	// One peer may claim the block and never send it, so the peers that hold it do not always prevent a snapshot.
 	holderCount, prunedCount := countHolders(peers, last.Height+1)
 	// A validator that could end the stall also waits for a holder that is not connected yet.
 	awaitsArchive := isNetworkStalled && (holderCount > 0 || last.CanVoteAfterReplay) && last.Time-m.progressAt < maxArchiveDelay
 	if last.Height == first.Height && prunedCount > holderCount && !awaitsArchive {
-		return fmt.Sprintf("peers have pruned block %d", last.Height+1)
+		return NewNeed(CauseBlocksPruned, "peers have pruned block %d", last.Height+1)
 	}
 	if !settings.AllowSnapshots || last.NetworkHeight-last.Height < settings.MinSnapshotGap || isNetworkStalled {
-		return ""
+		return nil
 	}
 	progress := m.GetProgress()
 	snapshotDuration := snapshotOverhead + time.Duration(float64(stateSize)/snapshotBytesPerSecond*float64(time.Second))
 	if progress.Remaining != 0 && progress.Remaining < minSnapshotSpeedup*snapshotDuration {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("a snapshot is faster than replaying %d blocks at %.1f blocks/s", last.NetworkHeight-last.Height, progress.BlocksPerSecond)
+	return NewNeed(CauseLongReplay, "a snapshot is faster than replaying %d blocks at %.1f blocks/s", last.NetworkHeight-last.Height, progress.BlocksPerSecond)
 }
 
 // countHolders returns how many peers claim to hold the block at height, and how many have pruned it.

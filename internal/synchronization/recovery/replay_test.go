@@ -1,4 +1,4 @@
-package catchup_test
+package recovery_test
 
 import (
 	"testing"
@@ -8,15 +8,15 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/recovery"
 	"nerova.example/ledger/protocol"
 )
 
 // observeReplay samples 10 s of a replay from height 1.
-func observeReplay(gap, replayRate, networkRate uint64) *catchup.Monitor {
-	var monitor catchup.Monitor
+func observeReplay(gap, replayRate, networkRate uint64) *recovery.Monitor {
+	var monitor recovery.Monitor
 	for second := range uint64(11) {
-		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, Height: 1 + second*replayRate, NetworkHeight: 1 + gap + second*networkRate})
+		monitor.AddSample(recovery.Sample{Time: time.Duration(second) * time.Second, Height: 1 + second*replayRate, NetworkHeight: 1 + gap + second*networkRate})
 	}
 	return &monitor
 }
@@ -29,7 +29,7 @@ func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
 	complete := nodeinfo.Peer{IsConnected: true, Height: 1_000_000, EarliestHeight: 1}
 	pruned := nodeinfo.Peer{IsConnected: true, Height: 1_000_000, EarliestHeight: 900}
 	for name, testCase := range map[string]struct {
-		monitor    *catchup.Monitor
+		monitor    *recovery.Monitor
 		peers      []nodeinfo.Peer
 		stateSize  int64
 		isExpected bool
@@ -43,35 +43,35 @@ func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
 		"an archive peer delivers":   {observeReplay(1000, 30, 1), []nodeinfo.Peer{pruned, pruned, complete}, 0, false},
 		"one peer has pruned":        {observeReplay(1000, 0, 1), []nodeinfo.Peer{pruned, complete, complete}, 0, false},
 	} {
-		reason := testCase.monitor.FindSnapshotReason(config.Default().Sync, testCase.peers, testCase.stateSize)
-		require.Equal(t, testCase.isExpected, reason != "", name)
-		require.Empty(t, testCase.monitor.FindSnapshotReason(config.Sync{AllowSnapshots: false}, testCase.peers, testCase.stateSize), name)
+		need := testCase.monitor.Plan(config.Default().Sync, testCase.peers, testCase.stateSize)
+		require.Equal(t, testCase.isExpected, need != nil, name)
+		require.Empty(t, testCase.monitor.Plan(config.Sync{AllowSnapshots: false}, testCase.peers, testCase.stateSize), name)
 	}
 }
 
 func TestSlowArchiveDoesNotFenceAValidatorForWhichTheNetworkWaits(t *testing.T) {
 	pruned := nodeinfo.Peer{IsConnected: true, Height: 1000, EarliestHeight: 900}
 	archive := nodeinfo.Peer{IsConnected: true, Height: 1000, EarliestHeight: 1}
-	var monitor catchup.Monitor
-	findReason := func(elapsed time.Duration, height uint64, peers ...nodeinfo.Peer) string {
-		monitor.AddSample(catchup.Sample{Time: time.Hour + elapsed, Height: height, NetworkHeight: 1000})
-		return monitor.FindSnapshotReason(config.Default().Sync, peers, 0)
+	var monitor recovery.Monitor
+	findNeed := func(elapsed time.Duration, height uint64, peers ...nodeinfo.Peer) *recovery.Need {
+		monitor.AddSample(recovery.Sample{Time: time.Hour + elapsed, Height: height, NetworkHeight: 1000})
+		return monitor.Plan(config.Default().Sync, peers, 0)
 	}
-	require.Empty(t, findReason(0, 1, pruned, pruned, archive))
-	require.Empty(t, findReason(time.Minute, 1, pruned, pruned, archive))
-	require.NotEmpty(t, findReason(2*time.Minute, 1, pruned, pruned), "no peer has the block")
-	require.Empty(t, findReason(3*time.Minute, 2, pruned, pruned, archive))
-	require.Empty(t, findReason(7*time.Minute, 2, pruned, pruned, archive))
-	require.NotEmpty(t, findReason(9*time.Minute, 2, pruned, pruned, archive), "the archive never sends the block")
+	require.Empty(t, findNeed(0, 1, pruned, pruned, archive))
+	require.Empty(t, findNeed(time.Minute, 1, pruned, pruned, archive))
+	require.NotEmpty(t, findNeed(2*time.Minute, 1, pruned, pruned), "no peer has the block")
+	require.Empty(t, findNeed(3*time.Minute, 2, pruned, pruned, archive))
+	require.Empty(t, findNeed(7*time.Minute, 2, pruned, pruned, archive))
+	require.NotEmpty(t, findNeed(9*time.Minute, 2, pruned, pruned, archive), "the archive never sends the block")
 }
 
 func TestEmptyArchiveLoadsASnapshotOnlyIfPeersHavePruned(t *testing.T) {
-	var monitor catchup.Monitor
+	var monitor recovery.Monitor
 	for second := range 11 {
-		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, NetworkHeight: 1000 + uint64(second)})
+		monitor.AddSample(recovery.Sample{Time: time.Duration(second) * time.Second, NetworkHeight: 1000 + uint64(second)})
 	}
-	require.NotEmpty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 900}}, 0))
-	require.Empty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 1}}, 0))
+	require.NotEmpty(t, monitor.Plan(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 900}}, 0))
+	require.Empty(t, monitor.Plan(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 1}}, 0))
 }
 
 func TestReplayOfOneThirdRaisesNoQuorumHeight(t *testing.T) {
@@ -84,19 +84,19 @@ func TestReplayOfOneThirdRaisesNoQuorumHeight(t *testing.T) {
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	require.Zero(t, catchup.FindQuorumHeight(validators, peers[:2]))
-	require.EqualValues(t, 9, catchup.FindQuorumHeight(validators, peers))
+	require.Zero(t, recovery.FindQuorumHeight(validators, peers[:2]))
+	require.EqualValues(t, 9, recovery.FindQuorumHeight(validators, peers))
 	peers[3].IsConnected = true
-	require.EqualValues(t, 331, catchup.FindQuorumHeight(validators, peers))
+	require.EqualValues(t, 331, recovery.FindQuorumHeight(validators, peers))
 }
 
 func TestReplayOfAPeerDoesNotEndAStall(t *testing.T) {
-	var monitor catchup.Monitor
+	var monitor recovery.Monitor
 	for index, networkHeight := range []uint64{361, 361, 331, 340, 350, 361, 362} {
 		if networkHeight == 331 {
 			monitor.Reset()
 		}
-		monitor.AddSample(catchup.Sample{Time: time.Duration(index) * 5 * time.Second, Height: 9, NetworkHeight: networkHeight})
+		monitor.AddSample(recovery.Sample{Time: time.Duration(index) * 5 * time.Second, Height: 9, NetworkHeight: networkHeight})
 		require.Equal(t, networkHeight <= 361, monitor.IsNetworkStalled(), "sample %d", index)
 	}
 }
