@@ -69,6 +69,12 @@ func WriteStatement(output io.Writer, s *Statement, accounts *Accounts, now time
 	w := beginDocument(output, definition, root, now)
 	w.beginElement(name)
 	w.writeValue("Id", s.deriveID())
+	if s.Period != nil {
+		w.writeElement("StmtPgntn", func() {
+			w.writeValue("PgNb", "1")
+			w.writeValue("LastPgInd", "true")
+		})
+	}
 	w.writeTime("CreDtTm", now)
 	// Block times are whole milliseconds, and the schema's period includes its end.
 	last := period.Until.Add(-time.Millisecond)

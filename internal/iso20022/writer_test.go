@@ -2,6 +2,8 @@ package iso20022
 
 import (
 	"encoding/xml"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -87,5 +89,60 @@ func TestStatementsListEveryKindOfEntry(t *testing.T) {
 	}
 	for _, money := range []Money{{"0.000001", "EUR"}, {"1", "GOLD"}, {strings.Repeat("9", 19), "EUR"}} {
 		require.ErrorContains(t, (&Statement{Entries: []Entry{{Money: money}}}).CheckSchema(), "cannot express")
+	}
+}
+
+// listElementPaths returns the paths of the elements in and below the Stmt or Ntfctn of document.
+func listElementPaths(t *testing.T, document string) map[string]bool {
+	s, paths := newScanner(strings.NewReader(document)), map[string]bool{}
+	var visit func(prefix string) error
+	visit = func(prefix string) error {
+		return s.visitChildren(func(start xml.StartElement) error {
+			if name := start.Name.Local; prefix != "" || name == "Stmt" || name == "Ntfctn" {
+				paths[prefix+name] = true
+				return visit(prefix + name + "/")
+			}
+			return visit("")
+		})
+	}
+	require.NoError(t, visit(""))
+	return paths
+}
+
+func TestStatementsHaveWhatAllPublicSamplesHave(t *testing.T) {
+	directory := os.Getenv(isotest.DirectoryVariable)
+	if directory == "" {
+		t.Skip("run make check-iso20022")
+	}
+	now := time.Unix(1.8e9, 0)
+	entries := []Entry{{ID: "1-0-1", Money: Money{"1.50", "EUR"}, Time: now, Counterparty: payeeAddress, PaymentID: isotest.FormatUETR(1), Reference: "INV-1"}}
+	for definition, c := range map[string]struct {
+		period          *Period
+		expectedMissing []string
+	}{
+		// A sequence number needs state, and a balance has the other choice of Dt, which is DtTm.
+		"camt.053.001.08": {&Period{now, now.Add(time.Hour), "EUR", "5.00", "3.50", "0.00", "1.50"}, []string{"Stmt/LglSeqNb", "Stmt/Bal/Dt/Dt"}},
+		"camt.054.001.08": {},
+	} {
+		samples, err := filepath.Glob(filepath.Join(directory, "samples", definition, "*.xml"))
+		require.NoError(t, err)
+		require.NotEmpty(t, samples)
+		sampleCounts := map[string]int{}
+		for _, sample := range samples {
+			document, err := os.ReadFile(sample)
+			require.NoError(t, err)
+			for path := range listElementPaths(t, string(document)) {
+				sampleCounts[path]++
+			}
+		}
+		var output strings.Builder
+		require.NoError(t, WriteStatement(&output, &Statement{Account: protocol.Address{3}, Entries: entries, Period: c.period}, buildAccounts(t), now))
+		written, missing := listElementPaths(t, output.String()), []string(nil)
+		for path, count := range sampleCounts {
+			if count == len(samples) && !written[path] {
+				missing = append(missing, path)
+			}
+		}
+		require.ElementsMatch(t, c.expectedMissing, missing, definition)
 	}
 }
