@@ -117,7 +117,7 @@ func (c *Client) findRecordedOriginal(ctx context.Context, payee, payer protocol
 	}
 	paid, err := c.FindPayment(ctx, payer, id)
 	if isDenied(err) {
-		paid, err = c.findCredit(ctx, payee, payer, id)
+		paid, err = c.FindCredit(ctx, payee, payer, id)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("look up payment ID %q of %s: %w", id, payer, err)
@@ -134,8 +134,9 @@ func (c *Client) findRecordedOriginal(ctx context.Context, payee, payer protocol
 	return original, nil
 }
 
-// findCredit returns the last payment of payer with id in the statement of payee, or nil. It serves a token that excludes the payer.
-func (c *Client) findCredit(ctx context.Context, payee, payer protocol.Address, id string) (found *CommittedTransaction, _ error) {
+// FindCredit returns the last payment of payer with id in the statement of payee, or nil. It serves a token
+// that excludes the payer, and needs the statement index. A node can omit the payment, so nil proves nothing.
+func (c *Client) FindCredit(ctx context.Context, payee, payer protocol.Address, id string) (found *CommittedTransaction, _ error) {
 	query := StatementQuery{Address: payee, From: Position{Height: c.GetVerifiedHeight()}, PaymentID: id}
 	latest, err := c.GetStatement(ctx, query)
 	if err != nil {

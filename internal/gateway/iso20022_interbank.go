@@ -6,9 +6,13 @@ import (
 	"errors"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/hold"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // acceptingStatuses are those of an outgoing pacs.002 that settle a hold, and neutralStatuses those that leave it reserved.
@@ -234,7 +238,9 @@ func (e *execution) checkReturn(ctx context.Context, transaction *iso20022.Trans
 			func(resolutions []client.Resolution, err error) bool {
 				return err == nil && resolutions[0].Status == client.PaymentOpen
 			})
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
+			return e.findReturnCredit(ctx, operation, r.From)
+		} else if err != nil {
 			return Outcome{}, err
 		}
 		return e.convertResolution(ctx, client.Payment{ID: r.ID, From: r.From}, resolutions[0])
@@ -243,4 +249,25 @@ func (e *execution) checkReturn(ctx context.Context, transaction *iso20022.Trans
 		return newRejectedOutcome(iso20022.NewReason(iso20022.CodeNarrative, "the message differs from the return that the payee has put on the ledger")), nil
 	}
 	return translateRead(outcome, err)
+}
+
+// findReturnCredit compares expected, a return by account, with its recipient's statement. That is all that a limited node token can read.
+func (e *execution) findReturnCredit(ctx context.Context, expected hold.Return, account protocol.Address) (Outcome, error) {
+	credit, err := confirmAbsence(ctx, e.Service,
+		func() (*client.CommittedTransaction, error) {
+			return e.ledger.FindCredit(ctx, expected.Transfer.To, account, expected.ID)
+		},
+		func(credit *client.CommittedTransaction, err error) bool { return credit == nil && err == nil })
+	if credit == nil || err != nil {
+		return Outcome{Status: StatusOpen}, err
+	}
+	actual, err := payment.Decode(credit.Body)
+	if err != nil {
+		return Outcome{}, err
+	} else if actual.Original == nil || *actual.Original != expected.Original || actual.MessageDigest != expected.MessageDigest {
+		return Outcome{Status: StatusConflict}, nil
+	} else if leg := actual.Legs[0]; !leg.Credits(expected.Transfer.To) || leg.Asset != expected.Transfer.Asset || leg.Amount != expected.Transfer.Amount {
+		return Outcome{Status: StatusConflict}, nil
+	}
+	return Outcome{Status: StatusPaid}, nil
 }
