@@ -19,7 +19,18 @@ The ID must not depend on the message's other transactions. An early plan treate
 
 **Repeated identities** are numbered. Plain numbers pay twice: if the first of two fails and the second is sent again alone, it becomes the first, whose ID is open. So the digests cover the whole set, and the others are sent only after the first is paid. That costs one more block.
 
-**`MsgId` markers.** With an ID from the contents, an edited amount under `NOTPROVIDED`, a changed creditor or an added UETR is a new payment even in a message with the same `MsgId`. The public samples have that last case: one payment as version 3 without a UETR, and as version 9 with one. A second key was needed, and two canceled idempotency keys provide it without a new rule: one for the set of transactions, and then one for the `MsgId`. If only the second is closed, the message is an edit. Canceling both at once would let a concurrent copy see only the second, and reject an intact message. The second marker is best effort: a crash within that block leaves the message unguarded against edits until it is sent again. A rule that stores a digest in a cancel would make it one atomic step and save a block, which a file does not need.
+**`MsgId` markers.** With an ID from the contents, an edited amount under `NOTPROVIDED`, a changed creditor or an added UETR is a new payment even in a message with the same `MsgId`. The public samples have that last case: one payment as version 3 without a UETR, and as version 9 with one. So the ledger must bind a `MsgId` to its contents, and a cancel stores no digest.
+
+| Marker | Result |
+|---|---|
+| One canceled key for the contents, and then one for the `MsgId`, beside the payments | Built first. Two edited copies at once both paid on a devnet, and so did an edit that removed the lowest debtor. A crash could leave payments without the second key. |
+| The key of the `MsgId` first, and its canceler wins | A repeated cancel also succeeds, and a crash would lock out the intact message. |
+| A transfer of one unit to oneself, whose record has a digest | Atomic, but it appears in every statement. |
+| **Four of the 256 keys of one range, chosen by the contents, and then a read of that range** | One state entry and one block, for each debtor. Two different copies at once may both lose, which pays nothing. |
+
+**No default pays a reused `EndToEndId` safely.** Next month's salary and an invoice that is exported again differ only in the distance of their dates. Any threshold pays a late export twice or refuses weekly wages, and a calendar month fails for a run that moves from the 31st to the 1st. The purpose `SALA` does not help, because a salary run can be exported again too. So the sender decides, with a scope, and the reason of `AM05` says so.
+
+That remedy itself paid twice at first. The run without a scope paid a new employee and gave the others `AM05`, and the run with one then paid everyone. Now a scope changes only the ID, and a transaction whose ID without it is paid with the same digest keeps that ID. A second marker binds the contents to one scope. Using the scope only after a conflict would need no marker, but a new employee's payment would then be paid twice by an export with another date and the same scope.
 
 ## Permanent records
 
@@ -27,9 +38,9 @@ A dated record would bound the state, and would give a window like a bank's. No 
 
 ## When RJCT is true
 
-A failed transaction proves nothing while another signed copy is valid, so the service cancels the ID first. For a file, that would close a million IDs because its account was funded late. So a file's funds are checked before anything is sent, and the rejection leaves the IDs open. The first marker makes that sound: it is committed before any payment is signed, and once it is closed, the check is skipped and only the ledger rejects. A file that was interrupted, and whose account is then short of funds, thus loses the IDs that fail.
+A failed transaction proves nothing while another signed copy is valid, so the service cancels the ID first. For a file, that would close a million IDs because its account was funded late. So a file's funds are checked before anything is sent, and the rejection leaves the IDs open. A marker makes that sound: it is committed before any payment is signed, and once it exists, the unfunded transactions are `PDNG` instead. Sending them anyway, as the first version did, paid an arbitrary part and closed the other IDs for good.
 
-The first version rejected every transaction of a debtor without a key. A run with the second debtor's key thus reported `RJCT` for what the first run had paid. Now every defective transaction with a known payer is looked up first.
+The first version rejected every transaction of a debtor without a key. A run with the second debtor's key thus reported `RJCT` for what the first run had paid. Now every defective transaction is looked up first, at a block that is no older than the request, and under all accounts of the gateway if its payer is unknown.
 
 ## Two routes
 
@@ -54,3 +65,5 @@ A pain.001 of a million transactions takes 60 s, and 35 s when it is repeated an
 - pacs.004 has no batched reads, and was not timed in bulk.
 - A status names a payment only by the first of UETR, `TxId` and `EndToEndId` that the payment has. A search of the statement by reference could resolve the others.
 - A pain.001.001.03 gets a pain.002.001.10, because no schema of version 3 was at hand to validate against.
+- All three public camt.053 samples have `LglSeqNb`, which needs a counter.
+- Account numbers and clearing member IDs share one column of the accounts file, so a number that equals a member ID selects that member.

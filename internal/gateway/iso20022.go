@@ -5,16 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 )
 
 // DefaultHoldDuration is the lifetime of the holds of a pacs.008.
@@ -32,7 +35,10 @@ const (
 	overloadRetryDelay = time.Second
 )
 
-var errStalled = errors.New("the ledger did not answer")
+var (
+	errStalled          = errors.New("the ledger did not answer")
+	errSentWithoutScope = errors.New("another request is sending it without a scope")
+)
 
 // MessageOptions say how ExecuteMessage treats a message.
 type MessageOptions struct {
@@ -125,20 +131,24 @@ func (e *execution) runTransactions(ctx context.Context, transactions []*iso2002
 	if e.message.Type == iso20022.TypeInitiation {
 		window = paymentWindow
 	}
-	var nextIndex atomic.Int64
-	var workers sync.WaitGroup
-	// One message leaves room for other requests.
-	for range min(len(transactions), window, max(1, e.config.MaxInFlight/2)) {
-		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < int64(len(transactions)); index = nextIndex.Add(1) - 1 {
-				transactions[index].Outcome = e.runTransaction(ctx, transactions[index], handle)
-				if count := e.doneCount.Add(1); count%progressInterval == 0 && e.ReportProgress != nil {
-					e.ReportProgress(int(count), len(e.message.Transactions))
-				}
+	var handlers errgroup.Group
+	handlers.SetLimit(window)
+	for _, transaction := range transactions {
+		// Each message has one waiter, so the messages take turns.
+		if e.isStalled(ctx) || e.messageSlots.Acquire(ctx, 1) != nil {
+			transaction.Outcome = stalledOutcome
+			continue
+		}
+		handlers.Go(func() error {
+			defer e.messageSlots.Release(1)
+			transaction.Outcome = e.runTransaction(ctx, transaction, handle)
+			if count := e.doneCount.Add(1); count%progressInterval == 0 && e.ReportProgress != nil {
+				e.ReportProgress(int(count), len(e.message.Transactions))
 			}
+			return nil
 		})
 	}
-	workers.Wait()
+	_ = handlers.Wait()
 }
 
 // runTransaction repeats handle while it meets overload, and does not call it once e is stalled.
@@ -208,19 +218,75 @@ func (e *execution) findDefect(ctx context.Context, transaction *iso20022.Transa
 // separateDefective returns the transactions that can be sent, and sets the outcome of the others.
 func (e *execution) separateDefective(ctx context.Context) (valid []*iso20022.Transaction) {
 	now, defectiveByAccount := time.Now(), map[protocol.Address][]*iso20022.Transaction{}
+	var unmapped []*iso20022.Transaction
 	for _, transaction := range e.message.Transactions {
-		if transaction.Defect = e.findDefect(ctx, transaction, now); transaction.Defect == nil {
+		transaction.Defect = e.findDefect(ctx, transaction, now)
+		switch account, id := e.getLedgerID(transaction); {
+		case transaction.Defect == nil:
 			valid = append(valid, transaction)
-		} else if account, id := e.getLedgerID(transaction); account != nil && id != "" {
-			defectiveByAccount[account.Address] = append(defectiveByAccount[account.Address], transaction)
-		} else {
+		case transaction.PaymentID == "":
 			transaction.Outcome = newRejectedOutcome(transaction.Defect)
+		case id == "": // The ID of a return depends on the account of the original payer.
+			transaction.Outcome = iso20022.Outcome{Status: iso20022.StatusPending, Reason: transaction.Defect}
+		case account == nil:
+			unmapped = append(unmapped, transaction)
+		default:
+			defectiveByAccount[account.Address] = append(defectiveByAccount[account.Address], transaction)
 		}
+	}
+	if len(unmapped) == 0 && len(defectiveByAccount) == 0 {
+		return valid
+	} else if err := e.catchUp(ctx); err != nil {
+		for _, defective := range append(slices.Collect(maps.Values(defectiveByAccount)), unmapped) {
+			setOutcomes(defective, newReadFailureOutcome(err))
+		}
+		return valid
 	}
 	for account, defective := range defectiveByAccount {
 		e.rejectUnlessUsed(ctx, account, defective)
 	}
+	if err := e.rejectUnmapped(ctx, unmapped); err != nil {
+		setOutcomes(unmapped, newReadFailureOutcome(err))
+	}
 	return valid
+}
+
+// catchUp must precede the read on which a rejection rests, because another copy's node may be ahead of this one's.
+func (e *execution) catchUp(ctx context.Context) error {
+	_, err := runCall(ctx, e.Service, e.waitForCurrentBlock)
+	if err == nil {
+		e.recordAnswer()
+	}
+	return err
+}
+
+func newUsedIDOutcome(defect *iso20022.Reason) iso20022.Outcome {
+	return newPendingOutcome(defect.Code, "%s; an earlier request has used its identifier", defect.Text)
+}
+
+// rejectUnmapped is rejectUnlessUsed for transactions whose paying account the accounts file lacks.
+// An earlier or another copy of that file may have mapped it to any account of the gateway.
+func (e *execution) rejectUnmapped(ctx context.Context, unmapped []*iso20022.Transaction) error {
+	for batch := range slices.Chunk(unmapped, maxStatusBatch) {
+		keys := make([]protocol.IdempotencyKey, len(batch))
+		for index, transaction := range batch {
+			_, id := e.getLedgerID(transaction)
+			keys[index], transaction.Outcome = record.DeriveKey(id), newRejectedOutcome(transaction.Defect)
+		}
+		for _, account := range e.ListAccounts(ctx) {
+			statuses, err := e.ledger.GetKeyStatuses(ctx, account, keys)
+			if err != nil {
+				return err
+			}
+			e.recordAnswer()
+			for index, status := range statuses {
+				if status.Status == keyed.StatusConsumed {
+					batch[index].Outcome = newUsedIDOutcome(batch[index].Defect)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // rejectUnlessUsed rejects those of defective whose IDs are unused. An earlier request may have
@@ -233,7 +299,7 @@ func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Addre
 		case status == client.PaymentPaid && isComparable:
 			transaction.Outcome = paidEarlierOutcome
 		default:
-			transaction.Outcome = newPendingOutcome(transaction.Defect.Code, "%s; an earlier request has used its identifier", transaction.Defect.Text)
+			transaction.Outcome = newUsedIDOutcome(transaction.Defect)
 		}
 	})
 	if err == nil {

@@ -65,7 +65,7 @@ func (e *execution) readHolds(ctx context.Context, idsByPayer map[protocol.Addre
 
 // confirmUnused is confirmAbsence for many IDs. It adds those that are still unused to e.holds as nil.
 func (e *execution) confirmUnused(ctx context.Context, idsByPayer map[protocol.Address][]string) {
-	if _, err := runCall(ctx, e.Service, e.waitForCurrentBlock); err != nil {
+	if e.catchUp(ctx) != nil {
 		return
 	}
 	for payer, ids := range e.readHolds(ctx, idsByPayer) {

@@ -1,17 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/keyed"
 )
 
 const maxConcurrentDebtors = 64
@@ -21,8 +20,9 @@ type debtor struct {
 	address      protocol.Address
 	transactions []*iso20022.Transaction
 	balances     map[protocol.AssetID]*client.Balance
-	// isContentSent and isIDUsed are the statuses of the message's markers.
-	isContentSent, isIDUsed bool
+	markers      markerStates
+	// isUnfunded means that selectDue has withheld transactions for their balance.
+	isUnfunded bool
 }
 
 // payInitiation pays a pain.001.
@@ -31,26 +31,25 @@ func (e *execution) payInitiation(ctx context.Context) {
 	for _, transaction := range e.separateDefective(ctx) {
 		address := transaction.Payer.Address
 		if debtors[address] == nil {
-			debtors[address] = &debtor{address: address, balances: map[protocol.AssetID]*client.Balance{}}
+			debtors[address] = &debtor{address: address}
 		}
 		debtors[address].transactions = append(debtors[address].transactions, transaction)
 	}
 	var preparations errgroup.Group
-	var markings sync.WaitGroup
-	defer markings.Wait()
 	preparations.SetLimit(maxConcurrentDebtors)
 	for _, d := range debtors {
 		preparations.Go(func() error {
-			contentKey, idKey := e.message.DeriveMarkers(d.address)
-			due, err := e.selectDue(ctx, d, contentKey, idKey)
-			if err == nil && len(due) > 0 && !e.IsDryRun && !d.isContentSent {
-				err = e.closeMarker(ctx, due[0], contentKey)
+			due, err := e.selectDue(ctx, d)
+			if err == nil && d.isUnfunded {
+				if due, err = d.transactions, e.catchUp(ctx); err == nil {
+					due, err = e.selectDue(ctx, d)
+				}
+			}
+			if err == nil && len(due) > 0 && !e.IsDryRun {
+				err = e.writeMarkers(ctx, d.markers, due)
 			}
 			if err != nil {
 				setOutcomes(due, newReadFailureOutcome(err))
-			} else if len(due) > 0 && !e.IsDryRun && !d.isIDUsed {
-				// This marker only guards against a later, edited message, so its failure stops nothing.
-				markings.Go(func() { _ = e.closeMarker(ctx, due[0], idKey) })
 			}
 			return nil
 		})
@@ -88,7 +87,7 @@ func inheritFailure(transaction *iso20022.Transaction) bool {
 
 // selectDue returns the transactions of d to send, which get iso20022.StatusAccepted, and sets the
 // final outcome of the others. With an error, it returns those whose outcome it could not decide.
-func (e *execution) selectDue(ctx context.Context, d *debtor, contentKey, idKey protocol.IdempotencyKey) (due []*iso20022.Transaction, _ error) {
+func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.Transaction, _ error) {
 	if e.isStalled(ctx) {
 		return d.transactions, errStalled
 	} else if mode, err := e.ledger.GetPaymentMode(ctx, d.address); err != nil {
@@ -96,20 +95,23 @@ func (e *execution) selectDue(ctx context.Context, d *debtor, contentKey, idKey 
 	} else if mode != client.PaymentModeRecords {
 		setOutcomes(d.transactions, newRejectedOutcome(iso20022.NewReason(iso20022.CodeForbidden, "account %s has not migrated: run `nerova account migrate`", d.address)))
 		return nil, nil
-	} else if err := e.readDebtor(ctx, d, contentKey, idKey); err != nil {
+	} else if err := e.readDebtor(ctx, d); err != nil {
 		return d.transactions, err
 	}
-	reusedID := newRejectedOutcome(iso20022.NewReason(iso20022.CodeDuplicateMessage,
-		"MsgId %q was used for other transactions, so this may be a changed copy of a paid one: if it is not, send it under a new MsgId", e.message.ID))
+	if err := e.restoreUnscopedIDs(ctx, d); err != nil {
+		return d.transactions, err
+	}
 	outcomes := map[client.PaymentStatus]iso20022.Outcome{
 		client.PaymentOpen: {Status: iso20022.StatusAccepted}, client.PaymentPaid: paidEarlierOutcome, client.PaymentConflict: conflictOutcome, client.PaymentCanceled: canceledOutcome,
 	}
 	err := e.visitStatuses(ctx, d.address, d.transactions, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
 		outcome, isKnown := outcomes[status]
-		if !isKnown {
+		if status.IsHold() {
+			outcome = conflictOutcome
+		} else if !isKnown {
 			outcome = newPendingOutcome("", "the ledger's status of the payment ID is %s", status)
-		} else if status == client.PaymentOpen && d.isIDUsed && !d.isContentSent {
-			outcome = reusedID
+		} else if reason := d.markers.findReuse(transaction); status == client.PaymentOpen && reason != nil {
+			outcome = newRejectedOutcome(reason)
 		}
 		transaction.Outcome = outcome
 	})
@@ -121,16 +123,46 @@ func (e *execution) selectDue(ctx context.Context, d *debtor, contentKey, idKey 
 			due = append(due, transaction)
 		}
 	}
-	if d.isContentSent {
-		// Transactions that an earlier call has signed may still succeed, so only the ledger can reject these.
-		return due, nil
-	}
-	return e.rejectUnfunded(d, due), nil
+	return e.withholdUnfunded(d, due), nil
 }
 
-// readDebtor reads in an order that a concurrent call with the same message cannot mislead. That call closes
-// contentKey first, so if it is still open, the call has not closed idKey or spent any of the balances.
-func (e *execution) readDebtor(ctx context.Context, d *debtor, contentKey, idKey protocol.IdempotencyKey) (err error) {
+// restoreUnscopedIDs gives their UnscopedID to the transactions that a request without a scope has paid, or may still pay.
+// A sender chooses a scope after such a request has paid some transactions, and rejected the others as possible repetitions.
+func (e *execution) restoreUnscopedIDs(ctx context.Context, d *debtor) error {
+	// A set of repeated identities has the scope of its first transaction.
+	var firsts, unscoped []*iso20022.Transaction
+	for _, transaction := range d.transactions {
+		if transaction.UnscopedID != "" && transaction.First == nil {
+			firsts = append(firsts, transaction)
+		}
+	}
+	originals := map[*iso20022.Transaction]*iso20022.Transaction{}
+	err := e.visitStatuses(ctx, d.address, firsts, func(first *iso20022.Transaction, status client.PaymentStatus) {
+		if status == client.PaymentOpen {
+			candidate := *first
+			candidate.PaymentID, originals[&candidate] = first.UnscopedID, first
+			unscoped = append(unscoped, &candidate)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	isRestored := map[*iso20022.Transaction]bool{}
+	err = e.visitStatuses(ctx, d.address, unscoped, func(candidate *iso20022.Transaction, status client.PaymentStatus) {
+		isRestored[originals[candidate]] = status == client.PaymentPaid || status == client.PaymentOpen && d.markers.isSentWithoutScope
+	})
+	for _, transaction := range d.transactions {
+		if isRestored[cmp.Or(transaction.First, transaction)] {
+			transaction.PaymentID, transaction.UnscopedID = transaction.UnscopedID, ""
+		}
+	}
+	return err
+}
+
+// readDebtor reads in an order that a concurrent call with the same message cannot mislead.
+// That call writes the markers first, so if they are absent, it has not spent any of the balances.
+func (e *execution) readDebtor(ctx context.Context, d *debtor) (err error) {
+	d.balances = map[protocol.AssetID]*client.Balance{}
 	for _, transaction := range d.transactions {
 		if asset := e.assets[transaction.Currency]; d.balances[asset.ID] == nil {
 			if d.balances[asset.ID], err = e.ledger.GetBalance(ctx, d.address, asset.ID); err != nil {
@@ -138,18 +170,13 @@ func (e *execution) readDebtor(ctx context.Context, d *debtor, contentKey, idKey
 			}
 		}
 	}
-	idStatus, err := e.ledger.GetKeyStatus(ctx, d.address, idKey)
-	if err != nil {
-		return err
-	}
-	contentStatus, err := e.ledger.GetKeyStatus(ctx, d.address, contentKey)
-	d.isIDUsed, d.isContentSent = idStatus.Status != keyed.StatusOpen, contentStatus.Status != keyed.StatusOpen
+	d.markers, err = e.readMarkers(ctx, d.transactions)
 	return err
 }
 
-// rejectUnfunded returns those of due in whose asset d can pay all. A failure on the ledger would close
-// the IDs of the others, while this rejection lets the same message pay once the account is funded.
-func (e *execution) rejectUnfunded(d *debtor, due []*iso20022.Transaction) []*iso20022.Transaction {
+// withholdUnfunded returns those of due in whose asset d can pay all. A failure on the ledger would close the IDs of the others,
+// while withholding lets the same message pay once the account is funded. They are pending if an earlier call may have signed them.
+func (e *execution) withholdUnfunded(d *debtor, due []*iso20022.Transaction) []*iso20022.Transaction {
 	sums, defects := map[string]protocol.Amount{}, map[string]*iso20022.Reason{}
 	for _, transaction := range due {
 		transfer, _ := e.convertMoney(transaction.Money)
@@ -161,28 +188,22 @@ func (e *execution) rejectUnfunded(d *debtor, due []*iso20022.Transaction) []*is
 	for currency, sum := range sums {
 		asset := e.assets[currency]
 		if balance := d.balances[asset.ID]; balance.IsFrozen {
-			defects[currency] = iso20022.NewReason(iso20022.CodeBlockedAccount, "the balance of %s is frozen, so no payment in it was sent", currency)
+			defects[currency] = iso20022.NewReason(iso20022.CodeBlockedAccount, "the balance of %s is frozen, so this request sent no payment in it", currency)
 		} else if balance.Amount.Compare(sum) < 0 {
 			defects[currency] = iso20022.NewReason(iso20022.CodeInsufficientFunds,
-				"the account has %s %s and the payments need %s, so none was sent", asset.formatAmount(balance.Amount), currency, asset.formatAmount(sum))
+				"the account has %s %s and the payments need %s, so this request sent none: fund the account, and send the message again", asset.formatAmount(balance.Amount), currency, asset.formatAmount(sum))
 		}
+	}
+	d.isUnfunded = len(defects) > 0
+	status := iso20022.StatusRejected
+	if d.markers.isSent() {
+		status = iso20022.StatusPending
 	}
 	return slices.DeleteFunc(due, func(transaction *iso20022.Transaction) bool {
-		if defect := defects[transaction.Currency]; defect != nil {
-			transaction.Outcome = newRejectedOutcome(defect)
+		defect := defects[transaction.Currency]
+		if defect != nil {
+			transaction.Outcome = iso20022.Outcome{Status: status, Reason: defect}
 		}
-		return transaction.Outcome.Status == iso20022.StatusRejected
+		return defect != nil
 	})
-}
-
-// closeMarker cancels key for the payer of transaction.
-func (e *execution) closeMarker(ctx context.Context, transaction *iso20022.Transaction, key protocol.IdempotencyKey) error {
-	ctx, cancel := context.WithTimeout(ctx, e.config.RequestTimeout)
-	defer cancel()
-	account := transaction.Payer.Address
-	_, err := e.ledger.CancelKeyFor(ctx, account, keyed.Cancel{Key: key, Asset: e.assets[transaction.Currency].ID}, e.config.Accounts[account]...)
-	if err == nil {
-		e.recordAnswer()
-	}
-	return err
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"nerova.example/ledger/client"
@@ -62,6 +63,9 @@ type Service struct {
 	assets     atomic.Pointer[assetTable]
 	assetReads singleflight.Group
 
+	// messageSlots bounds the transactions in progress of all ISO 20022 messages, which leaves room for other requests.
+	messageSlots *semaphore.Weighted
+
 	callCount, historyReadCount, feedReaderCount atomic.Int64
 }
 
@@ -73,7 +77,7 @@ func NewService(config Config) *Service {
 	if config.MaxInFlight == 0 {
 		config.MaxInFlight = DefaultMaxInFlight
 	}
-	s := &Service{config: config, ledger: config.Ledger}
+	s := &Service{config: config, ledger: config.Ledger, messageSlots: semaphore.NewWeighted(int64(max(1, config.MaxInFlight/2)))}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.head.changed = make(chan struct{})
 	s.assets.Store(new(assetTable))

@@ -27,6 +27,9 @@ const (
 	prefixReturn        = "RtrId"
 )
 
+// noScope is the first field of an ID that applyScope has not changed.
+const noScope = ""
+
 // hashFields is injective in the list of fields.
 func hashFields(fields ...string) protocol.Hash {
 	input := append(make([]byte, 0, 512), "nerova-iso20022-1"...)
@@ -86,15 +89,6 @@ func recoverReferences(paymentID, reference string) References {
 		references.TransactionID = transactionID
 	}
 	return references
-}
-
-// DeriveMarkers returns two keys of payer that no payment of a pain.001 uses. Canceling contentKey records that
-// m's transactions have been sent, and canceling idKey that m.ID has been used.
-func (m *Message) DeriveMarkers(payer protocol.Address) (contentKey, idKey protocol.IdempotencyKey) {
-	// The customers of one bank share its account, and choose their MsgIds independently.
-	debtor := m.lowestDebtors[payer]
-	contentHash, idHash := hashFields("content", m.scope, string(m.contentDigest[:])), hashFields("MsgId", m.scope, debtor, m.ID)
-	return protocol.IdempotencyKey{Series: protocol.Series(contentHash[:])}, protocol.IdempotencyKey{Series: protocol.Series(idHash[:])}
 }
 
 // BindDigest returns the digest of a transaction that only its message identifies. In a message
@@ -200,6 +194,16 @@ func numberRepetitions(set []*Transaction) {
 		transaction.Digest = hashFields(string(transaction.Digest[:]), string(setDigest[:]))
 		if index > 0 {
 			transaction.PaymentID, transaction.First = set[0].PaymentID+"-"+strconv.Itoa(index+1), set[0]
+		}
+	}
+}
+
+// applyScope gives each transaction of a pain.001 without a UETR the ID of scope. The digest stays, so that
+// the record of UnscopedID shows whether the same transaction was paid before its sender chose a scope.
+func applyScope(transactions []*Transaction, scope string) {
+	for _, transaction := range transactions {
+		if scope != noScope && transaction.UETR == "" {
+			transaction.UnscopedID, transaction.PaymentID = transaction.PaymentID, deriveHashedID(prefixInitiation, scope, transaction.PaymentID)
 		}
 	}
 }

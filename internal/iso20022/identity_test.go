@@ -101,12 +101,12 @@ func TestScopeSeparatesAllButUETRs(t *testing.T) {
 	}
 }
 
-func TestMarkerOfAMessageIDIgnoresOtherPayers(t *testing.T) {
+func TestMarkerOfAMessageIDIgnoresOtherDebtors(t *testing.T) {
 	own := isotest.Batch{DebtorIBAN: isotest.PayeeIBAN, Payments: []isotest.Payment{testPayment}}
-	firstContentKey, firstIDKey := mustRead(t, isotest.FormatInitiation("M-1", own)).DeriveMarkers(payeeAddress)
-	contentKey, idKey := mustRead(t, isotest.FormatInitiation("M-1", isotest.Batch{Payments: own.Payments}, own)).DeriveMarkers(payeeAddress)
-	require.Equal(t, firstIDKey, idKey)
-	require.NotEqual(t, firstContentKey, contentKey)
+	original := mustRead(t, isotest.FormatInitiation("M-1", own)).DeriveIDMarker(isotest.PayeeIBAN)
+	edited := mustRead(t, isotest.FormatInitiation("M-1", isotest.Batch{Payments: own.Payments}, own)).DeriveIDMarker(isotest.PayeeIBAN)
+	require.Equal(t, original[0].Series, edited[0].Series)
+	require.NotEqual(t, original, edited)
 }
 
 func TestLaterMessagesNameTheSamePayment(t *testing.T) {
@@ -127,12 +127,15 @@ func TestIdentitiesAreFrozen(t *testing.T) {
 	for _, transaction := range append(initiation.Transactions, mustRead(t, messages[1]).Transactions[0], mustRead(t, messages[3]).Transactions[0]) {
 		actual += fmt.Sprintf("%s %.16s\n", transaction.PaymentID, transaction.Digest)
 	}
-	contentKey, idKey := initiation.DeriveMarkers(payerAddress)
-	actual += fmt.Sprintln(mustRead(t, messages[3]).Transactions[0].Original.ReturnPaymentID, contentKey, idKey)
+	scoped, err := ReadMessage(strings.NewReader(messages[0]), Options{Accounts: buildAccounts(t), Scope: "2027-02"})
+	require.NoError(t, err)
+	actual += fmt.Sprintln(scoped.Transactions[0].PaymentID, scoped.DeriveScopeMarker()[3], scoped.DeriveIDMarker(isotest.PayerIBAN)[3])
+	actual += fmt.Sprintln(mustRead(t, messages[3]).Transactions[0].Original.ReturnPaymentID, initiation.DeriveContentKey(), initiation.DeriveIDMarker(isotest.PayerIBAN)[3])
 	require.Equal(t, `pain-UCTBUQ5JPB6JRHMLVUMI3R 40d91dad2859bac5
 pain-XYF3JHNVABBJMHCNCT5CVM 1d60281f13124012
 5ca1ab1e-0000-4000-8000-000000000001 caa89d6cf924ab37
 5ca1ab1e-0000-4000-8000-000000000001 dfc92481f5f70ce0
-RtrId-S6D3CXD63ASEMY7RPRDY4F c3ae457e9de65f3d1f569b459f540e0a:0 6a2728430f20eb8246752d4c92fa85fc:0
+pain-7A7EMWH6KYMN5W7XVRYEHZ 6da48c755fec672b6fa71470fa139136:218 b988593f8985e83d1bc0f789fc34b3c3:212
+RtrId-S6D3CXD63ASEMY7RPRDY4F ff2d78f856ce2c504e9e68f84b6cbd7a:0 6a2728430f20eb8246752d4c92fa85fc:212
 `, actual)
 }

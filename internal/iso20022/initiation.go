@@ -55,9 +55,6 @@ func (r *messageReader) readBatch() error {
 		return errors.New("PmtInf has no CdtTrfTxInf")
 	}
 	r.message.Batches = append(r.message.Batches, batch.Batch)
-	if lowest := r.message.lowestDebtors; batch.payer != nil {
-		lowest[batch.payer.Address] = min(batch.debtor, cmp.Or(lowest[batch.payer.Address], batch.debtor))
-	}
 	r.checkTotal(header, total)
 	return r.getError()
 }
@@ -92,7 +89,8 @@ func (r *messageReader) readBatchContext(header *element) *batchContext {
 }
 
 func (r *messageReader) readInitiation(source *element, batch *batchContext) *Transaction {
-	transaction := &Transaction{References: r.readReferences(r.findElement(source, "PmtId"), ""), Payer: batch.payer, NotBefore: batch.notBefore, day: batch.day}
+	transaction := &Transaction{References: r.readReferences(r.findElement(source, "PmtId"), ""), Debtor: batch.debtor, Payer: batch.payer}
+	transaction.NotBefore, transaction.day = batch.notBefore, batch.day
 	var amountDefect, payeeDefect *Reason
 	transaction.Money, amountDefect = r.readInstructedAmount(r.findElement(source, "Amt"))
 	creditors, creditor := r.listCustomer(r.findElement(source, "CdtrAcct"), r.findElement(source, "CdtrAgt"))
@@ -105,10 +103,10 @@ func (r *messageReader) readInitiation(source *element, batch *batchContext) *Tr
 	case transaction.UETR != "":
 		transaction.PaymentID = transaction.UETR
 	case isProvided(transaction.EndToEndID):
-		transaction.PaymentID = deriveHashedID(prefixInitiation, r.options.Scope, batch.debtor, creditor, strings.ToUpper(transaction.EndToEndID))
+		transaction.PaymentID = deriveHashedID(prefixInitiation, noScope, batch.debtor, creditor, strings.ToUpper(transaction.EndToEndID))
 		fields = append(fields, batch.day, transaction.InstructionID)
 	default:
-		transaction.PaymentID = deriveHashedID(prefixInitiation, r.options.Scope, batch.debtor, creditor,
+		transaction.PaymentID = deriveHashedID(prefixInitiation, noScope, batch.debtor, creditor,
 			batch.day, transaction.Amount, transaction.Currency, r.findElement(source, "RmtInf").computeDigest())
 		fields = append(fields, batch.day, transaction.InstructionID, batch.ID, r.message.ID)
 	}

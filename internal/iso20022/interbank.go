@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -74,10 +75,24 @@ func (r *messageReader) readInterbankTransaction(source *element) *Transaction {
 	if r.message.Type == TypeReturn {
 		transaction.Defect = cmp.Or(transaction.Defect, payeeDefect)
 		r.readReturn(source, transaction)
-	} else if strings.HasPrefix(transaction.Original.Definition, string(TypeReturn)) {
-		transaction.Defect = NewReason(CodeNoOriginal, "the references of a return are those of its original payment: send the pacs.004 itself to learn its status")
 	}
+	transaction.Defect = cmp.Or(checkOriginalType(transaction.Original.Definition), transaction.Defect)
 	return transaction
+}
+
+var typePattern = regexp.MustCompile(`[a-z]{4}\.[0-9]{3}`)
+
+// checkOriginalType refuses a status or a return of a message that only shares the references of a payment,
+// such as its cover or a request to cancel it. definition may also be a legacy name, which says nothing.
+func checkOriginalType(definition string) *Reason {
+	switch original := MessageType(typePattern.FindString(strings.ToLower(definition))); original {
+	case "", TypeCreditTransfer, TypeInitiation:
+		return nil
+	case TypeReturn:
+		return NewReason(CodeNoOriginal, "the references of a return are those of its original payment: send the pacs.004 itself to learn its status")
+	default:
+		return NewReason(CodeNoOriginal, "OrgnlMsgNmId is %q, expected a pacs.008 or a pain.001", definition)
+	}
 }
 
 // identifyPayment sets the ID and the parties of transaction. Not every message needs a payee, so it only returns that defect.

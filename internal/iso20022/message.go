@@ -33,11 +33,10 @@ type Message struct {
 	Transactions []*Transaction
 	// Rejection is set if the message as a whole is invalid. It then has no transactions.
 	Rejection *Reason
-	// lowestDebtors has, for each paying account of a pain.001, the lowest identifier of its debtors.
-	lowestDebtors map[protocol.Address]string
-	// contentDigest covers the transactions of a pain.001 in any order.
+	// Scope is that of Options.
+	Scope string
+	// contentDigest covers the transactions of a pain.001 in any order, and not Scope.
 	contentDigest protocol.Hash
-	scope         string
 }
 
 // Batch is a part of Message.Transactions with one debtor.
@@ -74,6 +73,10 @@ type Transaction struct {
 	References
 	// PaymentID is the ledger's ID of the payment that References identify, or "" if they identify none.
 	PaymentID string
+	// UnscopedID is what PaymentID would be without Message.Scope, or "" if that is the same.
+	UnscopedID string
+	// Debtor identifies the debtor's account in a pain.001.
+	Debtor string
 	// Payer and Payee are nil if Accounts lacks them. In a pacs.004, they are those of the original payment.
 	Payer, Payee *Party
 	Money

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +31,8 @@ type Options struct {
 	Scope string
 	// Size is the length of the input, or 0 if it is unknown.
 	Size int64
+	// ReserveMemory is optional, and gets each increase of the estimated memory of the message. Its error ends the read.
+	ReserveMemory func(size int64) error
 }
 
 type messageReader struct {
@@ -38,17 +42,15 @@ type messageReader struct {
 	message *Message
 	// applicationHeader is the AppHdr of an envelope, and header the GrpHdr.
 	applicationHeader, header *element
-	// foreignDefinition is that of a Document of another type.
-	foreignDefinition string
-	total             controlTotal
-	interbank         interbankContext
+	total                     controlTotal
+	interbank                 interbankContext
 }
 
 // ReadMessage reads the one message of a document, which may have any envelope. An invalid message
 // gives an error, and a Message whose Rejection explains it. The error may wrap ErrTooLarge.
 func ReadMessage(input io.Reader, options Options) (*Message, error) {
-	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{scope: options.Scope}}
-	r.message.lowestDebtors = map[protocol.Address]string{}
+	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{Scope: options.Scope}}
+	r.reserveMemory = options.ReserveMemory
 	if options.Size > MaxMessageSize {
 		r.source.refusal = errMessageTooLarge
 	}
@@ -58,7 +60,7 @@ func ReadMessage(input io.Reader, options Options) (*Message, error) {
 	} else if _, namesLine := errors.AsType[*xml.SyntaxError](err); err != nil && !namesLine {
 		err = fmt.Errorf("line %d: %w", r.getLine(), err)
 	} else if err == nil && r.message.Type == "" {
-		err = fmt.Errorf("the document contains %s, expected pain.001, pacs.008, pacs.002, pacs.004 or pacs.028", cmp.Or(r.foreignDefinition, "no ISO 20022 message"))
+		err = newForeignMessageError("no ISO 20022 message")
 	}
 	if err != nil {
 		return r.message.Reject(cmp.Or(r.rejection, &Reason{Code: CodeFormat}).Code, err), err
@@ -72,6 +74,16 @@ func (m *Message) Reject(code string, cause error) *Message {
 	return &Message{Type: m.Type, Definition: m.Definition, ID: m.ID, Rejection: &Reason{Code: code, Text: cause.Error()}}
 }
 
+func newForeignMessageError(contents string) error {
+	return fmt.Errorf("the document contains %s, expected only one pain.001, pacs.008, pacs.002, pacs.004 or pacs.028", contents)
+}
+
+// isAcceptedDefinition reports whether definition is that of a MessageType, or of a header that may enclose one.
+func isAcceptedDefinition(definition string) bool {
+	isMatch := func(messageType MessageType) bool { return strings.HasPrefix(definition, string(messageType)) }
+	return strings.HasPrefix(definition, "head.") || slices.ContainsFunc(slices.Collect(maps.Values(typesByRoot)), isMatch)
+}
+
 func (r *messageReader) readEnvelope(start xml.StartElement) (err error) {
 	messageType, isRoot := typesByRoot[start.Name.Local]
 	definition := definitionPattern.FindString(start.Name.Space)
@@ -79,10 +91,10 @@ func (r *messageReader) readEnvelope(start xml.StartElement) (err error) {
 	case start.Name.Local == "AppHdr":
 		r.applicationHeader, err = r.readElement(start)
 		return err
+	case start.Name.Local == "Document" && definition != "" && !isAcceptedDefinition(definition):
+		// Skipping it could drop payments, and reading on could execute a message that it only quotes.
+		return newForeignMessageError(definition)
 	case !isRoot:
-		if start.Name.Local == "Document" {
-			r.foreignDefinition = definition
-		}
 		return r.visitChildren(r.readEnvelope)
 	case r.message.Type != "":
 		return errors.New("the document contains a second message: send each by itself")
@@ -146,6 +158,7 @@ func (r *messageReader) addTransaction(transaction *Transaction) error {
 	transaction.Outcome.Status = StatusPending
 	r.message.Transactions = append(r.message.Transactions, transaction)
 	r.addToTotal(&r.total, transaction)
+	r.transactionCount, r.elementCount = r.transactionCount+1, 0
 	return r.getError()
 }
 
@@ -212,6 +225,7 @@ func (r *messageReader) separateRepetitions() {
 				numberRepetitions(set)
 			}
 		})
+		applyScope(transactions, r.options.Scope)
 	case TypeCreditTransfer, TypeStatusReport:
 		visitRepetitions(transactions, getPaymentID, rejectRepetitions)
 	case TypeReturn:

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -128,6 +129,8 @@ func TestInvalidMessageIsRejectedAsAWhole(t *testing.T) {
 		{edit("UTF-8", "EBCDIC-X"), CodeFormat, "unsupported charset"},
 		{edit("ü", "\xfc"), CodeFormat, "invalid UTF-8"},
 		{clean[:len(clean)-5], CodeFormat, "unexpected EOF"},
+		{clean + edit("pain.001", "pacs.009", "CstmrCdtTrfInitn", "FICdtTrf"), CodeFormat, "contains pacs.009.001.09"},
+		{`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.055.001.08"><SplmtryData>` + clean + "</SplmtryData></Document>", CodeFormat, "contains camt.055"},
 		{clean + clean, CodeFormat, "second message"},
 		{edit("<MsgId>M-1</MsgId>", ""), CodeFormat, "no MsgId"},
 		{edit("INV-1", strings.Repeat("é", 36)), CodeFormat, "has 36 characters"},
@@ -175,6 +178,37 @@ func TestSizeLimitAppliesToTheWholeInput(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooLarge)
 	require.Regexp(t, `(?s)pain\.002.*<OrgnlMsgId>M-1<`, formatReport(t, message))
 }
+
+func TestReservedMemoryCoversTheParsedMessage(t *testing.T) {
+	request := isotest.FormatStatusRequest(interbankPayment)
+	for name, document := range map[string]string{
+		"empty transactions": replaceText(t, request, "<TxInf>", strings.Repeat("<TxInf/>", 100_000)+"<TxInf>"),
+		"empty elements":     replaceText(t, request, "</GrpHdr>", strings.Repeat("<a/>", 200_000)+"</GrpHdr>"),
+	} {
+		var reservedSize, peakSize int64
+		measureHeap := func() int64 {
+			var statistics runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&statistics)
+			return int64(statistics.HeapAlloc)
+		}
+		initialSize := measureHeap()
+		// The reader is still live when it reaches the end of its input.
+		end := readerFunc(func([]byte) (int, error) { peakSize = measureHeap() - initialSize; return 0, io.EOF })
+		_, err := ReadMessage(io.MultiReader(strings.NewReader(document), end), Options{
+			Accounts: buildAccounts(t), ReserveMemory: func(size int64) error { reservedSize += size; return nil },
+		})
+		require.NoError(t, err)
+		require.Greater(t, peakSize, int64(10*len(document)), name)
+		require.Less(t, peakSize, reservedSize, name)
+	}
+	_, err := ReadMessage(strings.NewReader(request), Options{Accounts: buildAccounts(t), ReserveMemory: func(int64) error { return io.ErrShortBuffer }})
+	require.ErrorIs(t, err, io.ErrShortBuffer)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(destination []byte) (int, error) { return read(destination) }
 
 func TestDefectConcernsOneTransaction(t *testing.T) {
 	document := isotest.FormatInitiation("M-1",

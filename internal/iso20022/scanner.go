@@ -22,6 +22,10 @@ const (
 	// maxElementSize bounds what is in memory at once: a header, a transaction, or a token of the envelope.
 	maxElementSize = 1 << 20
 	maxDepth       = 64
+	// transactionMemorySize and elementMemorySize estimate what a parsed one takes. Its text can be a hundredth of that.
+	transactionMemorySize = 1 << 10
+	elementMemorySize     = 256
+	reservationStep       = 64 << 10
 )
 
 // ErrTooLarge means that a message exceeds a limit.
@@ -70,6 +74,10 @@ type scanner struct {
 	depth   int
 	// text has the character data of the open elements of readElement.
 	text []byte
+
+	// reserveMemory is that of Options, and has granted reservedSize. elementCount counts from the last transaction.
+	reserveMemory                                func(size int64) error
+	reservedSize, transactionCount, elementCount int64
 }
 
 func newScanner(input io.Reader) *scanner {
@@ -94,9 +102,17 @@ func (s *scanner) getLine() int {
 }
 
 func (s *scanner) readToken() (xml.Token, error) {
+	estimate := max(s.source.size, s.transactionCount*transactionMemorySize) + s.elementCount*elementMemorySize
+	if s.reserveMemory != nil && estimate > s.reservedSize {
+		if err := s.reserveMemory(estimate + reservationStep - s.reservedSize); err != nil {
+			return nil, err
+		}
+		s.reservedSize = estimate + reservationStep
+	}
 	token, err := s.decoder.Token()
-	switch token.(type) {
+	switch token := token.(type) {
 	case xml.StartElement:
+		s.elementCount += int64(1 + len(token.Attr))
 		if s.depth++; s.depth > maxDepth {
 			return nil, fmt.Errorf("%w: its elements are nested more than %d deep", ErrTooLarge, maxDepth)
 		}

@@ -18,7 +18,7 @@ import (
 
 const (
 	xmlContentType = "application/xml; charset=utf-8"
-	// maxMessageMemory bounds the sizes of all messages in progress. A parsed message takes about as much memory as its text.
+	// maxMessageMemory bounds the estimated memory of all messages in progress.
 	maxMessageMemory = iso20022.MaxMessageSize + 256<<20
 )
 
@@ -31,12 +31,13 @@ func (s *Server) listMessageRoutes() []route {
 	}
 }
 
-// messageBody charges what it reads to memory, and times out only if the client stalls.
+// messageBody holds the memory of a message, and times out only if the client stalls.
 type messageBody struct {
 	input      io.Reader
 	controller *http.ResponseController
 	memory     *semaphore.Weighted
-	size       int64
+	// size counts the bytes that were read, and reservedSize those that memory has granted.
+	size, reservedSize int64
 	// failure is an error that says nothing about the message.
 	failure error
 }
@@ -44,13 +45,26 @@ type messageBody struct {
 func (b *messageBody) Read(destination []byte) (int, error) {
 	_ = b.controller.SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only on a closed connection.
 	size, err := b.input.Read(destination)
-	if !b.memory.TryAcquire(int64(size)) {
-		b.failure = gateway.NewError(gateway.CodeOverloaded, "the messages in progress have the maximum of %d bytes", maxMessageMemory)
-		return 0, b.failure
-	} else if b.size += int64(size); err != nil && !errors.Is(err, io.EOF) {
+	if b.size += int64(size); err != nil && !errors.Is(err, io.EOF) {
 		b.failure = gateway.NewError(gateway.CodeInvalidRequest, "read the body: %v", err)
 	}
 	return size, err
+}
+
+// discardRest serves the many clients that read no response before they have sent the whole body.
+func (b *messageBody) discardRest(contentLength int64) {
+	if contentLength <= iso20022.MaxMessageSize {
+		_, _ = io.CopyN(io.Discard, b.input, iso20022.MaxMessageSize-b.size)
+	}
+}
+
+func (b *messageBody) reserveMemory(size int64) error {
+	if !b.memory.TryAcquire(size) {
+		b.failure = gateway.NewError(gateway.CodeOverloaded, "the messages in progress have the maximum of %d bytes", maxMessageMemory)
+		return b.failure
+	}
+	b.reservedSize += size
+	return nil
 }
 
 func (s *Server) serveOutgoingMessage(w http.ResponseWriter, r *request) error {
@@ -74,19 +88,22 @@ func (s *Server) serveMessage(w http.ResponseWriter, r *request, options gateway
 		return gateway.NewError(gateway.CodeInvalidRequest, "the gateway runs without --accounts, so it knows no IBAN or BIC")
 	}
 	body := &messageBody{input: r.Body, controller: http.NewResponseController(w), memory: s.messageMemory}
-	defer func() { s.messageMemory.Release(body.size) }()
-	message, err := iso20022.ReadMessage(body, iso20022.Options{Accounts: s.identifiers, Scope: r.query.Get("id_scope"), Size: r.ContentLength})
+	defer func() { s.messageMemory.Release(body.reservedSize) }()
+	message, err := iso20022.ReadMessage(body, iso20022.Options{
+		Accounts: s.identifiers, Scope: r.query.Get("id_scope"), Size: r.ContentLength, ReserveMemory: body.reserveMemory,
+	})
 	status := http.StatusOK
+	if err != nil {
+		s.messageMemory.Release(body.reservedSize)
+		body.reservedSize = 0
+		body.discardRest(r.ContentLength)
+	}
 	switch {
 	case body.failure != nil:
 		return body.failure
 	case err != nil:
 		if status = http.StatusBadRequest; errors.Is(err, iso20022.ErrTooLarge) {
 			status = http.StatusRequestEntityTooLarge
-		}
-		if r.ContentLength <= iso20022.MaxMessageSize {
-			// Many clients read no response before they have sent the whole body.
-			_, _ = io.CopyN(io.Discard, r.Body, iso20022.MaxMessageSize-body.size)
 		}
 	default:
 		_ = body.controller.SetReadDeadline(time.Time{}) // Its expiry would cancel the request.
