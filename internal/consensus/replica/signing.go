@@ -102,9 +102,9 @@ func (r *Replica) handleSignerReply(request signer.Request, reply signer.Reply, 
 }
 
 func describeRequest(request signer.Request) string {
-	switch {
-	case len(request.Ballots) > 0:
-		ballot := request.Ballots[0]
+	switch ballots := request.ListBallots(); {
+	case len(ballots) > 0:
+		ballot := ballots[0]
 		return fmt.Sprintf("sign the %s of height %d, round %d", ballot.Type, ballot.Height, ballot.Round)
 	case request.MarksStale:
 		return "mark the signing record as stale"

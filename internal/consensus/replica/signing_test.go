@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -175,4 +176,12 @@ func TestLateVotesNameTheValidatorIndexOfTheirOwnHeight(t *testing.T) {
 	require.Len(t, f.requests[1].Ballots, 2)
 	require.EqualValues(t, 1, f.requests[1].Ballots[0].Height)
 	require.Equal(t, f.node.GetIndex("v0"), f.requests[1].ValidatorIndex)
+}
+
+func TestDiskErrorOfARequestWithOnlyEarlyBallotsIsReported(t *testing.T) {
+	f := newFixture(t)
+	early := signer.EarlyBallot{Ballot: protocol.Ballot{Version: protocol.FirstOverlapVersion, Height: 2, Type: protocol.VotePrevote}}
+	f.replica.handleSignerReply(signer.Request{EarlyBallots: []signer.EarlyBallot{early}}, signer.Reply{}, syscall.ENOSPC)
+	require.ErrorIs(t, f.failure, syscall.ENOSPC)
+	require.ErrorContains(t, f.failure, "sign the prevote of height 2, round 0")
 }
