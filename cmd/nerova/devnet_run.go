@@ -42,6 +42,7 @@ func newDevnetRunCommand() *cobra.Command {
 	flags.StringVar(&f.options.StateDirectory, "state-directory", "", "directory for each validator's state, as on another volume; {index} is replaced")
 	flags.BoolVar(&f.options.AgesState, "age-state", false, "first give each state the deltas, overlays and free pages that long traffic leaves")
 	flags.BoolVar(&f.options.ContinuesNetwork, "continue", false, "run on the network that --directory holds, with its state and blocks")
+	flags.StringVar(&f.options.ExternalIDPrefix, "external-id-prefix", "", "prefix of the payment IDs of another program, whose transactions the check accepts without a history")
 	flags.BoolVar(&f.options.SkipsStateScan, "skip-state-scan", false, "do not compare whole states with the ledger model; a later run with --continue can")
 	flags.Uint32Var(&f.options.SignAheadCount, "sign-ahead", loadgen.DefaultSignAheadCount, "number of lines that each client machine signs before they are due")
 	flags.IntVar(&f.options.MaxOverloadRetries, "overload-retries", client.DefaultMaxOverloadRetries,

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/hold"
+	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -37,6 +39,9 @@ type Config struct {
 	// InitialHeight was committed before the run. No history lists the transactions
 	// up to it; every other check applies to them.
 	InitialHeight uint64
+	// ExternalIDPrefix, if set, begins the payment IDs of another program, such as a gateway. No history
+	// lists the transactions that pay, cancel or end a hold under them; every other check applies to them.
+	ExternalIDPrefix string
 	// LastLine, if set, is that of the trace. It tells the trace's nonces from the SDK's random ones more surely.
 	LastLine uint64
 	// This machine verifies the transaction signatures of the heights that equal
@@ -129,6 +134,14 @@ func (c *Checker) LastClientHeight() uint64 {
 	return 0
 }
 
+func (c *Checker) isExternal(transaction *protocol.Transaction) bool {
+	if c.config.ExternalIDPrefix == "" {
+		return false
+	}
+	contents, err := payment.Decode(transaction.Body())
+	return err == nil && strings.HasPrefix(contents.ID, c.config.ExternalIDPrefix)
+}
+
 // AddBlock checks the block at Height()+1.
 func (c *Checker) AddBlock(record *blocklog.Record) {
 	header, violations := record.Header, &c.summary.Violations
@@ -152,6 +165,9 @@ func (c *Checker) AddBlock(record *blocklog.Record) {
 		c.checkTransaction(record, index, &block)
 		if !isValidatorOperation(transaction) {
 			block.ClientCount++
+			if block.HasVerifiedSignatures && c.isExternal(transaction) {
+				block.SentCount++
+			}
 		}
 	}
 	// Like a line of a history, an initial block counts on exactly one machine.

@@ -35,13 +35,14 @@ const (
 // and the activations of versions 2 and 3. Tests corrupt its fields.
 type fixture struct {
 	testing.TB
-	genesis       *genesis.Document
-	genesisHash   protocol.Hash
-	initialHeight uint64
-	lastLine      uint64
-	balancesPath  string
-	keys          []*protocol.PrivateKey
-	signer        *loadgen.Signer
+	genesis          *genesis.Document
+	genesisHash      protocol.Hash
+	initialHeight    uint64
+	lastLine         uint64
+	externalIDPrefix string
+	balancesPath     string
+	keys             []*protocol.PrivateKey
+	signer           *loadgen.Signer
 	// records is indexed by height.
 	records  []*blocklog.Record
 	state    rules.MemoryState
@@ -226,7 +227,7 @@ func (f *fixture) newChecker(machineIndex, machineCount int) (*Checker, loadgen.
 	if machineIndex == 0 {
 		config.BalancesPath, reads = f.balancesPath, f.reads
 	}
-	config.InitialHeight, config.LastLine = f.initialHeight, f.lastLine
+	config.InitialHeight, config.LastLine, config.ExternalIDPrefix = f.initialHeight, f.lastLine, f.externalIDPrefix
 	checker, err := NewChecker(config)
 	require.NoError(f, err)
 	return checker, reads

@@ -79,6 +79,14 @@ func (f *fixture) refuseHoldCall(index int, code string) {
 	line.Outcome, line.Code, line.Hold.Status, line.Hold.IsConfirmed = loadgen.OutcomeRefused, code, "", false
 }
 
+func TestOnlyPaymentIDsWithTheExternalPrefixNeedNoHistory(t *testing.T) {
+	for prefix, isAccepted := range map[string]bool{"HOLD-": true, "OTHER-": false, "": false} {
+		f := newHoldFixture(t)
+		f.history, f.externalIDPrefix = nil, prefix
+		require.Equal(t, isAccepted, len(f.evaluateRun().Violations) == 0, prefix)
+	}
+}
+
 func TestCallsAboutHoldsAreToldTheTruth(t *testing.T) {
 	wrongResult := []Kind{KindWrongResult}
 	for name, test := range map[string]struct {

@@ -51,6 +51,8 @@ type RunOptions struct {
 	ContinuesNetwork bool
 	// SkipsStateScan omits the comparison of whole states with the ledger model.
 	SkipsStateScan bool
+	// ExternalIDPrefix is described at checker.Config.
+	ExternalIDPrefix string
 	// DrainTimeout bounds the wait for answers after the last line of the trace.
 	DrainTimeout time.Duration
 	// ConvergenceTimeout bounds the following wait for validators to catch up.
@@ -318,6 +320,7 @@ func (r *runner) checkStoppedNetwork(ctx context.Context) error {
 	var summarizer sync.WaitGroup
 	summarizer.Go(r.summarizeValidators) // It and NewChecker each read every balance.
 	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime, InitialHeight: r.initialHeight, LastLine: r.Trace.OperationCount + 1}
+	config.ExternalIDPrefix = r.ExternalIDPrefix
 	r.enableModel(&config)
 	history, err := checker.NewChecker(config)
 	summarizer.Wait()

@@ -135,7 +135,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	clients := r.Fleet.listMachines(RoleClient)
 	config := checker.Config{
 		Genesis: r.network.Genesis, StartTime: r.startTime, LastLine: r.Trace.OperationCount + 1,
-		ShardIndex: slices.Index(clients, r.Fleet.MachineIndex), ShardCount: len(clients),
+		ShardIndex: slices.Index(clients, r.Fleet.MachineIndex), ShardCount: len(clients), ExternalIDPrefix: r.ExternalIDPrefix,
 	}
 	hasModel := config.ShardIndex == 0
 	if hasModel {
