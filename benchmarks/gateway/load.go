@@ -22,6 +22,12 @@ import (
 // drainTimeout is the wait for the last answers. One that is still missing counts as infinitely late.
 const drainTimeout = 15 * time.Second
 
+// errUndecided marks the answers after which the manual prescribes a repetition.
+var errUndecided = errors.New("the outcome is not known")
+
+// repetitionDelay is the gateway's Retry-After.
+const repetitionDelay = time.Second
+
 // call sends body, unless it is nil, and decodes the answer into response, unless that is nil.
 func (b *bank) call(ctx context.Context, path string, body, response any) error {
 	method, text := http.MethodGet, []byte(nil)
@@ -34,13 +40,20 @@ func (b *bank) call(ctx context.Context, path string, body, response any) error 
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+b.token)
-	answer, err := b.clients[b.callCount.Add(1)%uint64(len(b.clients))].Do(request)
+	pool := b.clients[b.callCount.Add(1)%uint64(len(b.clients))]
+	if err := pool.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer pool.slots.Release(1)
+	answer, err := pool.Do(request)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
 	if text, err = io.ReadAll(answer.Body); err != nil {
 		return err
+	} else if slices.Contains([]int{http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, answer.StatusCode) {
+		return fmt.Errorf("%w: status %d: %.300s", errUndecided, answer.StatusCode, text)
 	} else if answer.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d: %.300s", answer.StatusCode, text)
 	} else if response == nil {
@@ -49,8 +62,22 @@ func (b *bank) call(ctx context.Context, path string, body, response any) error 
 	return json.Unmarshal(text, response)
 }
 
-// sendWrites sends requests in the background, alone or as one batch, and passes finish the error of each.
+// sendWrites is sendWritesOnce that repeats each undecided request. Its latency includes the repetitions.
 func (b *bank) sendWrites(ctx context.Context, name, path string, requests []any, finish func(index int, err error)) {
+	b.sendWritesOnce(ctx, name, path, requests, func(index int, err error) {
+		if !errors.Is(err, errUndecided) {
+			finish(index, err)
+			return
+		}
+		b.repetitionCount.Add(1)
+		time.AfterFunc(repetitionDelay, func() {
+			b.sendWrites(ctx, name, path, requests[index:index+1], func(_ int, err error) { finish(index, err) })
+		})
+	})
+}
+
+// sendWritesOnce sends requests in the background, alone or as one batch, and passes finish the error of each.
+func (b *bank) sendWritesOnce(ctx context.Context, name, path string, requests []any, finish func(index int, err error)) {
 	if *batchInterval == 0 {
 		for index, request := range requests {
 			go func() { finish(index, b.call(ctx, path, request, nil)) }()
@@ -77,7 +104,9 @@ func (b *bank) sendWrites(ctx context.Context, name, path string, requests []any
 		for index := range requests {
 			err := batchError
 			if err == nil {
-				if result := response.Results[index]; result.Outcome.Reason != "" || result.Error != nil {
+				if result := response.Results[index]; result.Outcome.Status == gateway.StatusUnknown || result.Error != nil && result.Error.Code == gateway.CodeOverloaded {
+					err = errUndecided
+				} else if result.Outcome.Reason != "" || result.Error != nil {
 					err = fmt.Errorf("the result is %v", result)
 				}
 			}
@@ -159,8 +188,8 @@ func (b *bank) runLoad(s *schedule, stages []string, send func(firstIndex int, r
 		time.Sleep(50 * time.Millisecond)
 	}
 	cpuSeconds := after.CPUSeconds - before.CPUSeconds
-	fmt.Printf("%d/s: gateway %.2f cores, %.0f us each (%.0f%% kernel), peak %d MB; %d errors\n", *rate, cpuSeconds/duration.Seconds(),
-		cpuSeconds*1e6/float64(count-warmUpCount), 100*(after.KernelSeconds-before.KernelSeconds)/cpuSeconds, after.PeakMemoryBytes>>20, s.errorCount)
+	fmt.Printf("%d/s: gateway %.2f cores, %.0f us each (%.0f%% kernel), peak %d MB; %d errors, %d repetitions\n", *rate, cpuSeconds/duration.Seconds(),
+		cpuSeconds*1e6/float64(count-warmUpCount), 100*(after.KernelSeconds-before.KernelSeconds)/cpuSeconds, after.PeakMemoryBytes>>20, s.errorCount, b.repetitionCount.Load())
 	for _, stage := range stages {
 		if latencies := s.latencies[stage]; latencies != nil {
 			printLatencies(stage, slices.Clone(latencies[warmUpCount:]))
@@ -254,6 +283,7 @@ func (b *bank) settleHolds(ctx context.Context) error {
 		printLatencies("age of a reservation's block at the payee", ages)
 	}
 	usage, err := b.gateway.ReadUsage()
-	fmt.Printf("payee's gateway: %.0f us for each hold, peak %d MB\n", usage.CPUSeconds*1e6/float64(countRequests(*warmUp+*duration)), usage.PeakMemoryBytes>>20)
+	fmt.Printf("payee's gateway: %.0f us for each hold, peak %d MB; %d repetitions\n",
+		usage.CPUSeconds*1e6/float64(countRequests(*warmUp+*duration)), usage.PeakMemoryBytes>>20, b.repetitionCount.Load())
 	return err
 }

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/platform/keyfile"
@@ -42,11 +44,11 @@ var (
 
 // bank is a client of its own gateway.
 type bank struct {
-	gateway        *process.Process
-	clients        []*http.Client
-	callCount      atomic.Uint64
-	token          string
-	payers, payees []protocol.Address
+	gateway                    *process.Process
+	clients                    []*connectionPool
+	callCount, repetitionCount atomic.Uint64
+	token                      string
+	payers, payees             []protocol.Address
 }
 
 func main() {
@@ -92,13 +94,24 @@ func runBank(isPayee bool, gatewayFlags []string, run func(*bank, context.Contex
 	return nil
 }
 
-func newClients(tlsConfig *tls.Config) (clients []*http.Client) {
+// maxStreamsPerConnection is the gateway's limit.
+const maxStreamsPerConnection = 1000
+
+// connectionPool queues the requests that its connections cannot carry. HTTP2Config.StrictMaxConcurrentRequests cannot
+// replace that: it counts waiting requests as streams, so a connection stalls forever once they alone reach the limit.
+type connectionPool struct {
+	http.Client
+	slots *semaphore.Weighted
+}
+
+func newClients(tlsConfig *tls.Config) (clients []*connectionPool) {
 	if *http1Count > 0 {
-		return []*http.Client{{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: *http1Count, MaxConnsPerHost: *http1Count}}}
+		transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: *http1Count, MaxConnsPerHost: *http1Count}
+		return []*connectionPool{{http.Client{Transport: transport}, semaphore.NewWeighted(int64(*http1Count))}}
 	}
 	for range *http2Count {
-		transport := &http.Transport{TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1, HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true}}
-		clients = append(clients, &http.Client{Transport: transport})
+		transport := &http.Transport{TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+		clients = append(clients, &connectionPool{http.Client{Transport: transport}, semaphore.NewWeighted(maxStreamsPerConnection)})
 	}
 	return clients
 }
