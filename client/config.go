@@ -61,6 +61,10 @@ type Config struct {
 	// MaxOverloadRetries bounds the retries of a transaction after "overloaded".
 	// A negative value disables them.
 	MaxOverloadRetries int
+	// ConfirmsRefusals returns a refusal without a proof only after every healthy endpoint has refused the transaction.
+	// It is off because a true refusal then takes a round trip to each. Set it if the caller cannot select another
+	// endpoint, so that one faulty node cannot block its payments. See journal/gateway.md.
+	ConfirmsRefusals bool
 	// MaxInFlight bounds the submissions in progress. Beyond it, the client
 	// itself refuses with "overloaded".
 	MaxInFlight int

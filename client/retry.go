@@ -121,6 +121,8 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		// The node may lack the block that funded the sender or activated the feature.
 		refusal = newBehindRefusal(answer.nodeHeight, s.minHeight)
 		d.handleUnavailability(s, e, refusal, now)
+	case s.computeUncertainUntilMs() == 0 && d.canConfirmRefusal(s, e, now):
+		s.excluded = append(s.excluded, e)
 	default:
 		d.handleFinalRefusal(s, a.stream, refusal, now)
 	}
@@ -128,6 +130,13 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		s.refusal = refusal
 	}
 	d.advanceSubmission(s, now)
+}
+
+// canConfirmRefusal reports whether Config.ConfirmsRefusals has a healthy endpoint to ask after source has refused s.
+func (d *dispatcher) canConfirmRefusal(s *submission, source *endpoint, now time.Time) bool {
+	return d.config.ConfirmsRefusals && slices.ContainsFunc(d.listCandidates(s.options), func(e *endpoint) bool {
+		return e != source && s.acceptsEndpoint(e, now) && d.checkEndpoint(e, now)
+	})
 }
 
 func (d *dispatcher) handleUnavailability(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
@@ -183,7 +192,9 @@ func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
 func (d *dispatcher) handleOverload(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
 	delay := cmp.Or(refusal.RetryAfter, d.config.computeBackoff())
 	if refusal.IsTransactionSpecific {
-		s.retryAt = now.Add(delay)
+		if s.retryAt = now.Add(delay); d.canConfirmRefusal(s, e, now) {
+			s.avoided, s.avoidedUntil = e, s.retryAt.Add(d.config.computeSilenceTimeout())
+		}
 	} else if d.config.MaxOverloadRetries > 0 {
 		e.overload, e.overloadedUntil = refusal, now.Add(delay)
 	}

@@ -135,7 +135,7 @@ func (f *gatewayFlags) announceAndServe(command *cobra.Command, server *httpapi.
 }
 
 func (f *gatewayFlags) adjustClientConfig(settings *client.Config) (err error) {
-	settings.RetryTimeout, settings.MaxInFlight = min(client.DefaultRetryTimeout, f.service.RequestTimeout), max(client.DefaultMaxInFlight, f.service.MaxInFlight)
+	f.service.AdjustClientConfig(settings)
 	settings.EndpointTokens = map[string]string{}
 	for _, text := range f.nodeTokens {
 		node, path, _ := strings.Cut(text, "=")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type HoldName struct {
 
 	// terms is optional, and spares the read of the hold.
 	terms *hold.Hold
+	// preimage is that of a settlement.
+	preimage []byte
 }
 
 // SettleRequest pays a hold to its payee.
@@ -149,6 +152,7 @@ func buildReservation(request ReserveRequest, p client.Payment) (client.Reservat
 // Settle returns the status of the hold, StatusConflict or StatusUnknown. StatusReserved comes with the
 // reason for which the settlement has failed. Without the hold, its error has CodeNotFound.
 func (s *Service) Settle(ctx context.Context, request SettleRequest) (Outcome, error) {
+	request.preimage, _ = hex.DecodeString(request.Preimage) // buildSettle reports the error.
 	outcome, err := s.endHold(ctx, "settle", request.HoldName, func(terms hold.Hold, asset Asset) (submitEndFunc, error) {
 		settle, err := s.buildSettle(ctx, request, terms, asset)
 		return func(ctx context.Context, signers []protocol.Signer) (client.HoldResult, error) {
@@ -234,8 +238,10 @@ func (s *Service) findHoldTerms(ctx context.Context, name HoldName) (terms hold.
 		}
 		terms = state.Hold
 	}
-	// Anyone who has the preimage settles a hold with a hash lock.
-	if !terms.HasHashLock() && !s.hasParty(ctx, terms) {
+	// Anyone who has the preimage settles a hold with a hash lock, but a limited token must not act for other accounts.
+	// This precedes every other check, because their errors state the terms.
+	opensHashLock := terms.HasHashLock() && len(name.preimage) > 0 && sha256.Sum256(name.preimage) == terms.HashLock
+	if !s.hasParty(ctx, terms) && (!opensHashLock || hasAccountLimit(ctx)) {
 		return terms, asset, newNoHoldError(name.Payer, name.PaymentID)
 	} else if name.MessageDigest != nil && *name.MessageDigest != terms.MessageDigest {
 		return terms, asset, NewError(CodeInvalidRequest, "message_digest is %s, but the hold has %s", name.MessageDigest, terms.MessageDigest)

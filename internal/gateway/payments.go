@@ -156,7 +156,10 @@ func (s *Service) buildReturn(ctx context.Context, request ReturnRequest, p clie
 			func() (*client.OriginalPayment, error) { return s.ledger.FindOriginal(ctx, r.From, r) },
 			func(_ *client.OriginalPayment, err error) bool { return errors.Is(err, client.ErrNoOriginal) })
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrNoOriginal) && hasAccountLimit(ctx) {
+		// The SDK's message names the payee of another account's payment.
+		return r, NewError(CodeNotFound, "no listed node has a transfer or a settled hold from %s to %s with payment ID %q", r.Payer, r.From, r.OriginalID)
+	} else if err != nil {
 		return r, err
 	} else if r.Original.Asset != transfer.Asset {
 		return r, NewError(CodeInvalidRequest, "asset is %s, but payment %q was in another asset", request.Asset, r.OriginalID)
@@ -199,16 +202,37 @@ func (s *Service) GetStatus(ctx context.Context, query StatusQuery) (Outcome, er
 		if err != nil {
 			return Outcome{}, err
 		}
-		resolution, err := confirmAbsence(ctx, s,
-			func() (client.Resolution, error) { return s.ledger.GetPaymentStatus(ctx, p) },
-			func(resolution client.Resolution, err error) bool {
-				return err == nil && resolution.Status == client.PaymentOpen
-			})
-		if err != nil {
-			return Outcome{}, err
+		if hasAccountLimit(ctx) && !s.HasAccount(ctx, p.From) {
+			return s.readStatusAsPayee(ctx, p)
 		}
-		return s.convertResolution(ctx, p, resolution)
+		return confirmAbsence(ctx, s,
+			func() (Outcome, error) { return s.readStatus(ctx, p) },
+			func(outcome Outcome, err error) bool { return err == nil && outcome.Status == StatusOpen })
 	})
+}
+
+func (s *Service) readStatus(ctx context.Context, p client.Payment) (Outcome, error) {
+	resolution, err := s.ledger.GetPaymentStatus(ctx, p)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return s.convertResolution(ctx, p, resolution)
+}
+
+// readStatusAsPayee gives one answer for every ID that has not paid or held for the caller, so that
+// a limited token cannot tell which IDs another account has used.
+func (s *Service) readStatusAsPayee(ctx context.Context, p client.Payment) (Outcome, error) {
+	isHidden := func(outcome Outcome, err error) bool {
+		if err != nil {
+			return ConvertError(err).Code == CodeNotFound
+		}
+		return outcome.Status != StatusPaid && outcome.Hold == nil
+	}
+	outcome, err := confirmAbsence(ctx, s, func() (Outcome, error) { return s.readStatus(ctx, p) }, isHidden)
+	if isHidden(outcome, err) {
+		return Outcome{Status: StatusUnknown, Payer: p.From, PaymentID: p.ID, Message: "these contents are not proven to be paid, and the token excludes the payer"}, nil
+	}
+	return outcome, err
 }
 
 func (s *Service) convertResolution(ctx context.Context, p client.Payment, resolution client.Resolution) (Outcome, error) {

@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -43,6 +44,12 @@ type Config struct {
 	// MaxInFlight bounds the calls in progress. Beyond it, a call fails with CodeOverloaded.
 	MaxInFlight int
 	Logger      *slog.Logger
+}
+
+// AdjustClientConfig sets what a Service with this configuration needs of Config.Ledger.
+func (c Config) AdjustClientConfig(settings *client.Config) {
+	settings.RetryTimeout = min(client.DefaultRetryTimeout, cmp.Or(c.RequestTimeout, DefaultRequestTimeout))
+	settings.MaxInFlight, settings.ConfirmsRefusals = max(client.DefaultMaxInFlight, c.MaxInFlight), true
 }
 
 // Service is safe for concurrent use.
@@ -94,6 +101,11 @@ type accountLimitKey struct{}
 // WithAccountLimit returns a context whose calls see only the accounts that limit permits.
 func WithAccountLimit(ctx context.Context, limit credentials.AccountLimit) context.Context {
 	return context.WithValue(ctx, accountLimitKey{}, limit)
+}
+
+func hasAccountLimit(ctx context.Context) bool {
+	limit, _ := ctx.Value(accountLimitKey{}).(credentials.AccountLimit)
+	return !limit.IsZero()
 }
 
 // HasAccount reports whether account is one of Config.Accounts that the caller may use.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"nerova.example/ledger/internal/gateway"
@@ -141,7 +140,9 @@ func (s *Server) serveRoute(w http.ResponseWriter, received *http.Request, r rou
 		grant, err := s.credentials.authorize(received, r.scopes)
 		if err != nil {
 			return err
-		} else if !grant.Accounts.IsZero() {
+		}
+		markAuthenticated(received.Context())
+		if !grant.Accounts.IsZero() {
 			received = received.WithContext(gateway.WithAccountLimit(received.Context(), grant.Accounts))
 		}
 	}
@@ -251,7 +252,7 @@ func (s *Server) Listen(hostPort string) (net.Listener, error) {
 		return nil, err
 	}
 	descriptorCount := int(min(limit.Cur, math.MaxInt32))
-	return netutil.LimitListener(listener, max(descriptorCount/2, descriptorCount-reservedDescriptorCount)), nil
+	return newLimitedListener(listener, max(descriptorCount/2, descriptorCount-reservedDescriptorCount)), nil
 }
 
 // Serve accepts connections until ctx ends, and then answers the requests in progress. It closes listener.
@@ -291,6 +292,7 @@ func (s *Server) newHTTPServer(requestContext context.Context) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler: &s.mux, Protocols: &protocols, BaseContext: func(net.Listener) context.Context { return requestContext },
+		ConnContext:       attachConnection,
 		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: transferTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
 		TLSConfig: &tls.Config{GetCertificate: s.credentials.getCertificate, MinVersion: tls.VersionTLS13},
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},

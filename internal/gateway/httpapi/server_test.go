@@ -77,14 +77,22 @@ type testGateway struct {
 	stop func()
 }
 
-func startGateway(t *testing.T, config gateway.Config) *testGateway {
+// startGateway lists g.node first, and then a node for each of otherNodes.
+func startGateway(t *testing.T, config gateway.Config, otherNodes ...apitest.Behavior) *testGateway {
 	g := &testGateway{t: t, network: apitest.NewNetwork(t, 4)}
 	g.node = &prunedNode{Node: g.network.AddNode()}
 	for range 2 {
 		g.network.CommitBlock(apitest.BlockOptions{NextVersion: record.Version})
 	}
+	settings := client.Config{Endpoints: []string{apitest.StartServer(t, g.node).Address}, Genesis: g.network.Genesis}
+	for _, behavior := range otherNodes {
+		node := g.network.AddNode()
+		node.SetBehavior(behavior)
+		settings.Endpoints = append(settings.Endpoints, apitest.StartServer(t, node).Address)
+	}
+	config.AdjustClientConfig(&settings)
 	var err error
-	config.Ledger, err = client.New(client.Config{Endpoints: []string{apitest.StartServer(t, g.node).Address}, Genesis: g.network.Genesis})
+	config.Ledger, err = client.New(settings)
 	require.NoError(t, err)
 	t.Cleanup(config.Ledger.Close)
 	config.Accounts, config.Logger = map[protocol.Address][]protocol.Signer{ownAccount: {ownKey}, watchedAccount: nil}, slog.New(slog.DiscardHandler)
