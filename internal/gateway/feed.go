@@ -239,7 +239,8 @@ func (s *Service) ReadEvents(ctx context.Context, query EventQuery) (EventPage, 
 		if cached.err != nil && page.Next.Height > cached.next.Height {
 			// The shared stream has failed before this reader's position, whose block need not be pruned.
 			return EventPage{}, NewError(CodeUnavailable, "the stream of blocks has failed at height %d: %v", cached.next.Height, cached.err)
-		} else if cached.err != nil {
+		}
+		if cached.err != nil {
 			return EventPage{}, ConvertError(cached.err)
 		} else if page.Next.Compare(cached.start) < 0 {
 			if page, err = s.readPastEvents(ctx, page, cached.start.Height, filter); err != nil || page.HasMore {

@@ -159,7 +159,8 @@ func (s *Service) buildReturn(ctx context.Context, request ReturnRequest, p clie
 	if errors.Is(err, client.ErrNoOriginal) && hasAccountLimit(ctx) {
 		// The SDK's message names the payee of another account's payment.
 		return r, NewError(CodeNotFound, "no listed node has a transfer or a settled hold from %s to %s with payment ID %q", r.Payer, r.From, r.OriginalID)
-	} else if err != nil {
+	}
+	if err != nil {
 		return r, err
 	} else if r.Original.Asset != transfer.Asset {
 		return r, NewError(CodeInvalidRequest, "asset is %s, but payment %q was in another asset", request.Asset, r.OriginalID)
