@@ -55,7 +55,8 @@ func (b *bank) call(ctx context.Context, path string, body, response any) error 
 	}
 	if slices.Contains([]int{http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, answer.StatusCode) {
 		return fmt.Errorf("%w: status %d: %.300s", errUndecided, answer.StatusCode, text)
-	} else if answer.StatusCode != http.StatusOK {
+	}
+	if answer.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d: %.300s", answer.StatusCode, text)
 	} else if response == nil {
 		return nil
