@@ -47,6 +47,20 @@ Shares of CPU time. The first column is three validators of the reference fleet 
 
 Three alternating runs on an otherwise idle virtual machine of 32 EPYC cores without AVX-512, with a million accounts and no delay. *Before* is 3ecd1b5f. Steps last 5 to 7 s, so no rate was held for minutes.
 
+[The manual](../docs/performance.md#payment-ids) has the commands for four validators of two cores. *After* is 4900e7a5. **It also has the lanes' larger batches, hints and fewer parts for each block**, which probably gave most of the gain: the changes below explain about 2 to 3 of the 10 µs. The first old run waited longest for the host.
+
+| Four validators of two cores | Before | After |
+|---|---|---|
+| 65,000 transfers offered: goodput | 50,500; 62,400; 57,600 | 64,700; 65,300; 65,200 |
+| Accepted p99 in s; refusals | 2.70, 105,000; 1.56, 0; 2.73, 13,000 | 1.35; 1.27; 1.23, none |
+| µs for each | 35.0; 28.4; 29.5 | 19.0; 19.3; 19.0 |
+| 42,000 payments with IDs offered: goodput | 33,800; 38,900; 36,400 | 41,600; 41,900; 41,800 |
+| Accepted p99 in s; refusals | 2.62, 61,000; 1.79, 0; 2.20, 9,000 | 1.23; 1.17; 1.17, none |
+| µs for each | 53.8; 45.0; 49.2 | 32.5; 30.5; 29.7 |
+| A file of a million rows, on all 32 cores, s | 26.5; 26.3; 25.5 | 20.9; 20.6; 20.8 |
+
+The new build used only 1.3 of 2 cores in the last steps, so **its highest rates, and their ratio, are not measured**. The CPU times suggest 58 to 64%. A transfer is within 1.6 times the roofline although each validator admits a quarter of them. Eight cores were measured only at an earlier commit:
+
     DURATION=5s benchmarks/saturation.sh bin/nerova 3 8 160000,220000 --block-interval-ms 500 --node-skew 0 --sign-ahead 1500000
     DURATION=5s benchmarks/saturation.sh bin/nerova 3 8 70000,100000 --block-interval-ms 250 --node-skew 0 --payment-id-share 1
 
@@ -90,7 +104,7 @@ AVX2 multiplies only 32-bit integers, so a product of five 51-bit limbs took 109
 | Seconds, alternating | 34.7; 36.2; 35.9 | 32.2; 30.5; 32.4 |
 | CPU seconds of the four validators | 172; 161; 145 | 117; 107; 100 |
 
-With AVX-512, one pair took 27.9 s before and 30.9 s at 86fd20a9, and an earlier run of 4efb3881 took 29.1 s. The command is now the limit. It sends nothing for 6 s and writes its outputs for 3.5 s. In between it has at most 98,304 rows in flight, and one goroutine records them with four fsyncs for each 12,288.
+With AVX-512, one pair took 27.9 s before and 30.9 s at 86fd20a9, and an earlier run of 4efb3881 took 29.1 s. The command appears to be the limit. It sends nothing for 6 s and writes its outputs for 3.5 s. In between it has at most 98,304 rows in flight, and one goroutine records them with four fsyncs for each 12,288.
 
 ## Payment records keep their layout
 
