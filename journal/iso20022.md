@@ -60,6 +60,16 @@ The two changes were not measured apart. The guess that single reads would do wa
 
 A pain.001 of a million transactions takes 60 s, and 35 s when it is repeated and sends nothing. The reader needs 18 µs for a transaction on one core, about 60% of it in `encoding/xml`. It must finish before the first payment, because the control sum is checked last. The payments take about 25 s, which is the window of 32,768 for each block of 1 s. A tokenizer of our own might save 10 s, and was not worth a second XML parser.
 
+Memory was first charged by the size of the text, and each message had its own goroutines. One run each of one gateway, with blocks of 200 ms:
+
+| At once | Before | Charged by transactions, with shared goroutines |
+|---|---|---|
+| Eight pacs.028 of 2 million empty transactions, 16 MB each | 13.0 GB | 2.6 GB; one is answered, and seven get 429 |
+| Ten pain.001 of 100,000 transactions | 6.6 GB, 59 s | 2.4 GB, 45 s |
+| Three pain.001 of 2.1 GB, in 2,100 transactions each | Not run | 83 MB; one is paid, and two get 429 |
+
+Another run of the first row refused all eight: a message could fail before one that had just failed released its memory. The two steps are now atomic.
+
 ## Open
 
 - pacs.004 has no batched reads, and was not timed in bulk.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -58,13 +59,24 @@ func (b *messageBody) discardRest(contentLength int64) {
 	}
 }
 
+// reservationMutex makes a refusal and its release atomic, so messages that grow at the same time are never all refused.
+var reservationMutex sync.Mutex
+
 func (b *messageBody) reserveMemory(size int64) error {
+	reservationMutex.Lock()
+	defer reservationMutex.Unlock()
 	if !b.memory.TryAcquire(size) {
+		b.releaseMemory()
 		b.failure = gateway.NewError(gateway.CodeOverloaded, "the messages in progress have the maximum of %d bytes", maxMessageMemory)
 		return b.failure
 	}
 	b.reservedSize += size
 	return nil
+}
+
+func (b *messageBody) releaseMemory() {
+	b.memory.Release(b.reservedSize)
+	b.reservedSize = 0
 }
 
 func (s *Server) serveOutgoingMessage(w http.ResponseWriter, r *request) error {
@@ -88,14 +100,13 @@ func (s *Server) serveMessage(w http.ResponseWriter, r *request, options gateway
 		return gateway.NewError(gateway.CodeInvalidRequest, "the gateway runs without --accounts, so it knows no IBAN or BIC")
 	}
 	body := &messageBody{input: r.Body, controller: http.NewResponseController(w), memory: s.messageMemory}
-	defer func() { s.messageMemory.Release(body.reservedSize) }()
+	defer body.releaseMemory()
 	message, err := iso20022.ReadMessage(body, iso20022.Options{
 		Accounts: s.identifiers, Scope: r.query.Get("id_scope"), Size: r.ContentLength, ReserveMemory: body.reserveMemory,
 	})
 	status := http.StatusOK
 	if err != nil {
-		s.messageMemory.Release(body.reservedSize)
-		body.reservedSize = 0
+		body.releaseMemory()
 		body.discardRest(r.ContentLength)
 	}
 	switch {
