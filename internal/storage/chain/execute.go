@@ -102,7 +102,7 @@ func (c *Chain) executeRemainder(reserved *reservation, parent *Head, view *stat
 	executed = &Executed{Transactions: input.Transactions, EarlyCount: start.execution.Len()}
 	remainder := input.Transactions[executed.EarlyCount:]
 	return executed, parallel.RunTasks(isLarge(remainder), func() error {
-		return cmp.Or(parent.uncommitted.checkAbsent(remainder), c.checkUncommitted(remainder, input))
+		return cmp.Or(parent.uncommitted.checkAbsent(remainder), c.checkUncommitted(parent, input.TimeMs, remainder))
 	}, func() (err error) {
 		executed.stagedChanges, err = start.stageChanges(reserved, remainder, func(openReader rules.OpenReaderFunc) (_ *rules.Changes, err error) {
 			if executed.Execution, err = start.execution.Finish(openReader, input); err != nil {
@@ -193,16 +193,16 @@ func collectDigests(transactions protocol.Transactions) (*hashset.Set, error) {
 	return set, nil
 }
 
-// checkUncommitted ignores index entries above the parent of input, which exist
+// checkUncommitted ignores index entries above parent, which exist
 // when a block is replayed after a crash. It checks expiry first, because only
 // unexpired IDs are indexed in memory.
-func (c *Chain) checkUncommitted(transactions protocol.Transactions, input rules.Input) error {
+func (c *Chain) checkUncommitted(parent *Head, timeMs uint64, transactions protocol.Transactions) error {
 	for _, transaction := range transactions {
-		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
+		if err := rules.CheckExpiry(transaction.ID(), timeMs); err != nil {
 			return fmt.Errorf("%w: transaction %s: %w", rules.ErrInvalidBlock, transaction.ID(), err)
 		}
 	}
-	executed, err := c.log.FindExecuted(transactions, input.Parent.Height+1)
+	executed, err := c.log.FindExecuted(transactions, parent.getFirstUnloggedHeight())
 	if len(executed) > 0 {
 		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, transactions[executed[0]].ID())
 	}

@@ -40,6 +40,15 @@ func (h *Head) isPendingChildOf(parent *Head) bool {
 	return h.uncommitted != nil && h.Header.ParentHash == parent.Hash
 }
 
+// getFirstUnloggedHeight returns the height from which the block log says nothing about the ancestors of a child of h.
+// At the height of a pending head, the log may already hold another block, so only h.uncommitted counts there.
+func (h *Head) getFirstUnloggedHeight() uint64 {
+	if h.uncommitted != nil {
+		return h.Header.Height
+	}
+	return h.Header.Height + 1
+}
+
 // containsID reports whether the block holds the transaction. b may be nil.
 func (b *uncommittedBlock) containsID(id protocol.TransactionID) bool {
 	if b == nil {

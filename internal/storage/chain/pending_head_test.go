@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
 )
 
 func TestChildOfAPendingHeadCommitsAfterItsParent(t *testing.T) {
@@ -69,4 +70,32 @@ func TestChildOverTheBudgetKeepsTheUpdateOfItsPendingParent(t *testing.T) {
 	require.NotNil(t, parent.NewPendingHead())
 	f.commitExecuted(parent)
 	f.commitExecuted(child)
+}
+
+// A commit appends its block before it replaces the head. An error of the proposer's own execution would stop the node.
+func TestChildOfAPendingHeadIgnoresTheTransactionsOfAnotherBlockThatIsBeingCommitted(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(1, 2)
+	loser := f.executeCandidate(transfers[0]).NewPendingHead()
+	winner := f.executeCandidate(transfers[1])
+	input := f.reference.NewInput(transfers[1])
+	input.TimeMs = loser.Header.TimeMs + 1
+	_, err := f.appendBlock(winner, f.certifyBlock(winner, protocol.VotePrecommit))
+	require.NoError(t, err)
+
+	eligible, err := f.FindEligible(loser, input.TimeMs, input.Transactions)
+	require.NoError(t, err)
+	_, err = f.Execute(loser, input)
+	require.NoError(t, err)
+	require.Equal(t, []int{0}, eligible)
+}
+
+func TestChildOfAPendingHeadRepeatsNoCommittedTransaction(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(1, 2)
+	f.commitBlock(transfers[0])
+	pending := f.validateBlock(f.buildBlock(transfers[1])).NewPendingHead()
+	_, err := f.Execute(pending, f.reference.NewInput(transfers[0]))
+	require.ErrorIs(t, err, rules.ErrInvalidBlock)
+	require.ErrorContains(t, err, "is already committed")
 }

@@ -129,7 +129,7 @@ func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.
 			valid, positions = append(valid, transactions[knownCount+index]), append(positions, knownCount+index)
 		}
 	}
-	committed, err := c.log.FindExecuted(valid, parent.Header.Height+1)
+	committed, err := c.log.FindExecuted(valid, parent.getFirstUnloggedHeight())
 	for _, index := range committed {
 		positions[index] = -1
 	}

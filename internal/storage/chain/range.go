@@ -81,7 +81,7 @@ func (c *Chain) ValidateRange(parent *Head, blocks []*protocol.Block) (executed 
 
 func (c *Chain) checkRangeUncommitted(parent *Head, blocks []*protocol.Block) error {
 	for _, block := range blocks {
-		if err := c.checkUncommitted(block.Transactions, rules.Input{Parent: parent.Header, TimeMs: block.Header.TimeMs}); err != nil {
+		if err := c.checkUncommitted(parent, block.Header.TimeMs, block.Transactions); err != nil {
 			return err
 		}
 	}
