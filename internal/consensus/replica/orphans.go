@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -29,18 +27,18 @@ func (r *Replica) advanceOrphans() {
 	}
 }
 
-// listLostBlocks returns the valid blocks of the current height that a correct validator may have precommitted, although head has won.
-// There is none if head committed in round 0, which has only one certified block.
-func (r *Replica) listLostBlocks(head *chain.Head) (hashes []protocol.Hash) {
-	if !r.canOverlap() || head.Certificate.Round == 0 {
+// findLostBlock returns the block that this node has prevoted in round 0 if head has won instead, and otherwise nil.
+//
+// The parent of a correct proposer's orphan has a certificate of that round. So over a third of the power is correct and finds it here, and its
+// timeouts end the round for all. A block that was merely executed must not count: a faulty proposer supplies one with each outline.
+func (r *Replica) findLostBlock(head *chain.Head) *protocol.Hash {
+	if !r.canOverlap() || !r.current.IsValidator() || head.Certificate.Round == 0 {
 		return nil
 	}
-	for block := range r.pipeline.Candidates {
-		if block.Hash != head.Hash && block.IsReproduced() {
-			hashes = append(hashes, block.Hash)
-		}
+	if hash, hasPrevoted := r.machine.FindVote(r.current.SelfIndex(), 0, protocol.VotePrevote); hasPrevoted && hash != head.Hash {
+		return &hash
 	}
-	return hashes
+	return nil
 }
 
 // isFirstRoundOrphaned reports whether this node, or the proposer for which it waits, has used round 0 for an orphan. No timer can then
@@ -48,7 +46,7 @@ func (r *Replica) listLostBlocks(head *chain.Head) (hashes []protocol.Hash) {
 func (r *Replica) isFirstRoundOrphaned() bool {
 	for proposed := range r.assembler.Proposals {
 		vote := proposed.Vote
-		if vote.Round == 0 && slices.Contains(r.lostParents, proposed.Header.ParentHash) && r.pacemaker.IsAccepted(r.current, 0, vote.ValidatorIndex) {
+		if vote.Round == 0 && r.lostParent != nil && proposed.Header.ParentHash == *r.lostParent && r.pacemaker.IsAccepted(r.current, 0, vote.ValidatorIndex) {
 			return true
 		}
 	}

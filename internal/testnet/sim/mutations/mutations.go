@@ -63,7 +63,7 @@ var mutations = []mutation{
 	{"orphan_adopted", "internal/consensus/replica/child.go", "child.head.Hash != head.Hash", "false"},
 	{"orphan_awaits_deadline", "internal/consensus/replica/orphans.go", "r.machine.Round() == 0 &&", "false &&"},
 	{"invented_parent_excuses_proposer", "internal/consensus/replica/orphans.go",
-		"slices.Contains(r.lostParents, proposed.Header.ParentHash)", "!slices.Contains([]protocol.Hash{r.head.Hash}, proposed.Header.ParentHash)"},
+		"r.lostParent != nil && proposed.Header.ParentHash == *r.lostParent", "proposed.Header.ParentHash != r.head.Hash"},
 	{"early_ballot_proves_parent", "internal/consensus/peers/table.go", "ballot.GetProvenHeight()", "max(ballot.Height, 1)-1"},
 	{"pending_parent_replayed", "internal/storage/chain/pending_head.go", "b.containsID(id) {", "false {"},
 	{"early_prevote_despite_censorship", "internal/consensus/replica/child.go", " || r.plane.GetStatus().IsCensored", ""},
