@@ -52,7 +52,7 @@ type stream struct {
 	sentCertificate *protocol.VerifiedCertificate
 }
 
-// newCollector subscribes the members of this node's group, which saves each of them a message and its answer.
+// newCollector subscribes its laggards and the members of this node's group, which saves each of them a message and its answer.
 func (e *Exchange) newCollector() *collector {
 	c := &collector{shared: stream{recipients: e.otherCollectorKeys}, nextBacklogAt: map[*peers.Peer]time.Duration{}}
 	for _, index := range e.group {
@@ -61,6 +61,11 @@ func (e *Exchange) newCollector() *collector {
 			if e.view.HasVotedRecently(index) {
 				c.awaited = append(c.awaited, index)
 			}
+		}
+	}
+	for _, laggard := range e.laggards {
+		if e.canCollect(laggard) {
+			c.delivered.recipients = append(c.delivered.recipients, laggard.Key())
 		}
 	}
 	if slices.Index(e.groupCollectors, e.view.Self()) == 1 {
@@ -93,8 +98,9 @@ func (c *collector) queueNotice(notice SignedNotice, isSubmitted bool) {
 func (e *Exchange) HandleBundle(now time.Duration, sender *peers.Peer, bundle wire.Bundle) (copies Copies, effects effect.List) {
 	senderIndex, isAccepted := e.view.FindIndex(sender)
 	if bundle.Stage == wire.BundleDeliver {
-		// The sender may have replaced a collector of the group that only this node considers live.
-		isAccepted = e.subscription.selectionCounts[sender] > 0 || isAccepted && slices.Contains(e.group, senderIndex)
+		// The sender may have replaced a collector of the group that only this node considers live. Any other collector may count this node as a laggard.
+		isAccepted = e.subscription.selectionCounts[sender] > 0 || isAccepted && slices.Contains(e.group, senderIndex) ||
+			!e.relaysAll && slices.Contains(e.collectors, sender)
 	} else if e.collector == nil {
 		isAccepted = false
 	}

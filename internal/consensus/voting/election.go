@@ -24,6 +24,8 @@ type assignment struct {
 	// those collectors. Both are nil if the collectors are sampled, or this node has no region.
 	group           []int
 	groupCollectors []*peers.Peer
+	// laggards holds the validators without a collector of their own group to which this node delivers unasked.
+	laggards []*peers.Peer
 }
 
 // assignCollectors takes two collectors from each regional group, or else samples them from the whole set.
@@ -31,6 +33,7 @@ func assignCollectors(view *peers.View) (assigned assignment) {
 	if !view.HasCollectors() && !view.RelaysFirstRound() {
 		return assignment{}
 	}
+	hasGroupCollector := make([]bool, view.Len())
 	if groups := listGroups(view); groups == nil {
 		assigned.collectors = sampleCollectors(view)
 	} else {
@@ -38,14 +41,35 @@ func assignCollectors(view *peers.View) (assigned assignment) {
 		for _, group := range groups {
 			collectors := selectGroupCollectors(view, group, livenessTests)
 			assigned.collectors = append(assigned.collectors, collectors...)
+			for _, index := range group {
+				hasGroupCollector[index] = len(collectors) > 0
+			}
 			if slices.Contains(group, view.SelfIndex()) {
 				assigned.group, assigned.groupCollectors = group, collectors
 			}
 		}
 	}
+	assigned.laggards = listLaggards(view, assigned.collectors, hasGroupCollector)
 	roundTrips := measureRoundTrips(assigned.collectors)
 	slices.SortStableFunc(assigned.collectors, func(a, b *peers.Peer) int { return cmp.Compare(roundTrips[b], roundTrips[a]) })
 	return assigned
+}
+
+// listLaggards returns this collector's share of the validators that lag and have no collector in their group. One whose round trip exceeds
+// the block interval subscribes to each height after its commit, so it would never vote in time again, nor become a collector.
+// A validator that has fallen silent without pausing its offer has probably stopped, and gets nothing.
+func listLaggards(view *peers.View, collectors []*peers.Peer, hasGroupCollector []bool) (laggards []*peers.Peer) {
+	position := slices.Index(collectors, view.Self())
+	if position < 0 || !view.RelaysFirstRound() {
+		return nil
+	}
+	for index := position; index < view.Len(); index += len(collectors) {
+		isRunning := view.IsAvailable(index) && (!view.IsOffering(index) || !view.IsSilent(index))
+		if index != view.SelfIndex() && !hasGroupCollector[index] && isRunning && !view.HasVotedAtParent(index) {
+			laggards = append(laggards, view.At(index))
+		}
+	}
+	return laggards
 }
 
 // sampleCollectors draws by power from the set and the height alone, as release 5 does, so all validators agree. The count grows
