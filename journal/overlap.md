@@ -83,13 +83,25 @@ Each was found by a scenario, and none by the models.
 | A faulty region that uses the idle second for each block delayed the next samples of that detector, on 3 of 40 seeds. | Draw them at the first commit after the standby's block. Then none. |
 | The chain kept only the results of its last execution, which is now the child's. | Take them from the candidate. |
 
-A faulty proposer could name an invented parent to end round 0 without a report, at every height. So only a valid block of the parent height that has lost is an excuse.
+A faulty proposer could name an invented parent to end round 0 without a report, at every height. So only a parent that this validator prevoted in round 0 is an excuse.
 
 ## Checks
 
 `soak --overlap` ran 2,573 new seeds with Byzantine validators, forged early proposals, restores, wipes and changes of the set, with direct votes, collectors and remote keys. They had 210,000 early prevotes and 393 dropped children, and no violation of safety. An earlier seed failed because the new check did not know a header that had travelled only through relays. Nine mutations drop one rule each, and a scenario catches every one. Ten real validators passed the history checker through a kill and a pause of three and a kill of all, also under the race detector.
 
-One seed violated `catch_up` (`--overlap --relays --first-seed 50066`), and does so with serial heights too. Three of four validators commit within 10 ms, collectors are forced on, and no region is recorded. The distant fourth needs a round trip to subscribe at each height, and stays three heights behind. That is not fixed.
+## A second reading
+
+A reader who had not written the overlap compared it with each rule of the models, and found no violation of safety. The argument that an orphan has no certificate holds: each correct prevoter has either committed the parent or locked it in round 0. An override voids it, like every other argument about locks.
+
+| Defect | Evidence | Change |
+|---|---|---|
+| A proposer stopped with an error if it executed its early block while another parent was in the log but not yet the head. | The simulator runs a task atomically, and so cannot show it. A test of the chain does. | The log does not count at the height of a pending head. |
+| Any executed block of the parent height excused an orphan, and an outline supplies one. | A faulty preferred region failed round 0 at each of its turns, and none of its three members was suspended. | Only the own prevote of round 0 counts. All three are suspended. |
+| A distant region that had fallen behind had no live collector, and its subscriptions arrived after each commit. `soak --overlap --relays --first-seed 50066` violated `catch_up` for that reason. | Two of seven validators stayed 4.2 to 4.5 heights behind after a pause, and 2.1 to 3.3 without recorded regions. | Another collector delivers to them unasked. The lag is then 0.9 to 1.2 heights, and 0.8 to 1.7, on 40 seeds. |
+
+The first rule for those deliveries covered only sampled collectors, and did not change the failing seed. The second required a paused offer, so the validators fell behind again whenever they had caught up: 2 of 40 seeds still lagged by over two heights. With 50 validators, 100 ms blocks and no regions, the final rule costs 1 to 4% more messages at the same p99 (three seeds). With recorded regions and a paused third, six seeds gave the same figures as before.
+
+A new scenario makes an orphan at every third height, and then stalls, disconnects or kills its signers, so that tasks and signing requests outlast a dropped child. It passed on 150 seeds.
 
 ## Wrong guesses
 
