@@ -101,7 +101,9 @@ A reader who had not written the overlap compared it with each rule of the model
 
 The first rule for those deliveries covered only sampled collectors, and did not change the failing seed. The second required a paused offer, so the validators fell behind again whenever they had caught up: 2 of 40 seeds still lagged by over two heights. With 50 validators, 100 ms blocks and no regions, the final rule costs 1 to 4% more messages at the same p99 (three seeds). With recorded regions and a paused third, six seeds gave the same figures as before.
 
-A new scenario makes an orphan at every third height, and then stalls, disconnects or kills its signers, so that tasks and signing requests outlast a dropped child. It passed on 150 seeds.
+A new scenario makes an orphan at every third height, and then stalls, disconnects or kills its signers, so that tasks and signing requests outlast a dropped child. It passed on 150 seeds. With one Byzantine validator of four, which also sent its votes late and to random subsets, the longest gap on 300 seeds was 4.0 s.
+
+Single seeds of an overload say little. On 24 seeds of `faulttail --fault overload --validators 13`, the overlap changed the goodput by −16% to +51%, and its mean from 3,980 to 3,910 tx/s, with a standard error of 90 for the difference.
 
 ## Wrong guesses
 
