@@ -32,7 +32,7 @@ func (s *Server) listReadRoutes() []route {
 		newRoute("/v1/accounts", newJSONHandler(s.listAccounts)),
 		newRoute("/v1/balances", newJSONHandler(s.getBalances), "account", "asset", "min_height"),
 		newRoute("/v1/statement", s.serveStatement, "account", "asset", "since", "until"),
-		newRoute("/v1/events", newJSONHandler(s.readEvents), "cursor", "accounts", "types", "limit", "wait_ms"),
+		newRoute("/v1/events", s.serveEvents, "cursor", "accounts", "types", "limit", "wait_ms"),
 	}
 }
 
@@ -171,15 +171,24 @@ func (p *parameters) parseEventQuery() (query gateway.EventQuery, err error) {
 	return query, p.err
 }
 
-func (s *Server) readEvents(ctx context.Context, p *parameters) (gateway.EventPage, error) {
-	query, err := p.parseEventQuery()
+// serveEvents charges a page to s.unsentEvents until it is written, because its client may be slow.
+func (s *Server) serveEvents(w http.ResponseWriter, r *request) error {
+	query, err := (&parameters{Values: r.query}).parseEventQuery()
 	if err != nil {
-		return gateway.EventPage{}, err
+		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(s.draining, cancel)()
-	return s.service.ReadEvents(ctx, query)
+	page, err := s.service.ReadEvents(ctx, query)
+	if err != nil {
+		return err
+	} else if !s.unsentEvents.TryAcquire(int64(len(page.Events))) {
+		return gateway.NewError(gateway.CodeOverloaded, "the answers in progress have the maximum of %d events", maxUnsentEventCount)
+	}
+	defer s.unsentEvents.Release(int64(len(page.Events)))
+	writeJSON(w, http.StatusOK, &page)
+	return nil
 }
 
 // statementBufferSize is the size up to which a statement that fails still gets an error response.

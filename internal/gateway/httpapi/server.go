@@ -30,7 +30,9 @@ import (
 const (
 	// maxBodyMemory bounds the bodies of all requests in progress.
 	maxBodyMemory = 512 << 20
-	maxHeaderSize = 64 << 10
+	// maxUnsentEventCount bounds the pages being written. It has room for a default page of every reader.
+	maxUnsentEventCount = 1 << 20
+	maxHeaderSize       = 64 << 10
 	// maxStreamsPerConnection is no higher because net/http scans every open stream for each frame that it sends.
 	maxStreamsPerConnection = 1000
 	readHeaderTimeout       = 10 * time.Second
@@ -83,6 +85,7 @@ type Server struct {
 	credentials   *credentialFiles
 	mux           http.ServeMux
 	bodyMemory    *semaphore.Weighted
+	unsentEvents  *semaphore.Weighted
 	identifiers   *iso20022.Accounts
 	messageMemory *semaphore.Weighted
 	refusals      *prometheus.CounterVec
@@ -95,6 +98,7 @@ type Server struct {
 func NewServer(config Config) (*Server, error) {
 	s := &Server{service: config.Service, logger: config.Logger, bodyMemory: semaphore.NewWeighted(maxBodyMemory)}
 	s.identifiers, s.messageMemory = config.Identifiers, semaphore.NewWeighted(maxMessageMemory)
+	s.unsentEvents = semaphore.NewWeighted(maxUnsentEventCount)
 	s.credentials = &credentialFiles{config: config}
 	if err := s.credentials.loadFiles(); err != nil {
 		return nil, err

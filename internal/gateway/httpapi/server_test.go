@@ -287,6 +287,18 @@ func TestShutdownAnswersTheRequestsInProgress(t *testing.T) {
 	stopping.Wait()
 }
 
+func TestEventsBeyondTheLimitOfUnsentOnesAreRefused(t *testing.T) {
+	g := startGateway(t, gateway.Config{})
+	answer := g.startPayment()
+	g.network.CommitBlock(apitest.BlockOptions{})
+	<-answer
+	require.True(t, g.server.unsentEvents.TryAcquire(maxUnsentEventCount))
+	require.Regexp(t, "^429 .*overloaded", g.call("/v1/events?cursor=1", ""))
+	g.server.unsentEvents.Release(1)
+	require.Regexp(t, `^200 .*"type":"debit"`, g.call("/v1/events?cursor=1", ""))
+	apitest.WaitUntil(t, func() bool { return g.server.unsentEvents.TryAcquire(1) })
+}
+
 func TestCursorOutsideTheChainIsAnError(t *testing.T) {
 	g := startGateway(t, gateway.Config{})
 	answer := g.startPayment()
