@@ -103,6 +103,8 @@ func convertHoldResult(result client.HoldResult, err error, asset Asset) Outcome
 		outcome := newHoldOutcome(result, asset)
 		outcome.Reason = "hold_" + string(result.Status)
 		return outcome
+	case errors.Is(err, client.ErrPaymentConsumed): // No hold has used an idempotency key.
+		return Outcome{Status: StatusConflict, Reason: protocol.ResultPaymentConflict.String(), Message: "the payment ID was paid before the account's migration"}
 	case isFailure:
 		resolution := client.Resolution{Status: client.ClassifyReceipt(failure.Receipt.Result.Code, false), Block: failure.Receipt.Block}
 		return convertPaymentResult(client.PaymentResult{Resolution: resolution, Receipt: failure.Receipt}, failure.Unwrap())
