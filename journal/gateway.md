@@ -52,9 +52,28 @@ An unbounded HTTP/1.1 client opened 10,000 TLS connections a second until both s
 
 ## Holds between two gateways
 
-`bench-gateway reserve` and `settle` send 3,000 holds a second through 25 validators in five regions, on one machine with the reference round trips and an MTU of 1,500. Each gateway lists three nodes of its region, and us-east proposes. The time runs from the scheduled request until the payer's program has the event `hold_settled`. The aim is a p99 of 3 s with blocks of 1 s, and of 1.4 s with blocks of 100 ms. The history checker does not know these transactions, and so reports `unsent_transaction` in every run. The benchmark itself checks that each hold settles once.
+`bench-gateway reserve` and `settle` send 3,000 holds a second through 25 validators in five regions, on one machine with the reference round trips and an MTU of 1,500. Each gateway lists three nodes of its region, and us-east proposes. The time runs from the scheduled request until the payer's program has the event `hold_settled`. The aim is a p99 of 3 s with blocks of 1 s, and of 1.4 s with blocks of 100 ms.
 
-**No run met either aim, and none had an idle machine.** These are all runs since the faster feed, of 15 or 20 s each, in batches unless marked. Times are p50 and p99 in ms. The machines were:
+### With a check, on a machine of its own
+
+The history checker first reported `unsent_transaction` in every run, because no history lists a gateway's transactions. With `--external-id-prefix`, it verifies and replays them, and compares every validator's state with the result. It does not see the gateways' answers: the benchmark checks that each hold is reserved and settles once. The benchmark now repeats a write after `unknown`, as the manual prescribes, and counts the time.
+
+These are all six runs of 3727cf5b, of 15 s each, on 32 virtual cores of an AMD EPYC. None had a violation, a repetition or an unsettled hold. Times are p50 and p99 in ms.
+
+| Blocks | Payer, payee | Sent | Withheld cores | Reserved | Block's age at the payee | Settled |
+|---|---|---|---|---|---|---|
+| 1 s | us-east, eu-central | batches | 0.3 | 831; 1,385 | 465; 655 | 2,030; 2,668 |
+| | | alone | 0.2 | 840; 1,348 | 444; 628 | 1,924; **2,985** |
+| | asia, eu-west | alone | 0.0 | 969; 1,468 | 416; 602 | 2,074; 2,638 |
+| 100 ms | us-east, eu-central | batches | 10.2 | 387; 623 | 317; 647 | 957; **1,594** |
+| | | alone | 0.1 | 279; 357 | 237; 270 | 720; 838 |
+| | asia, eu-west | alone | 0.4 | 430; 539 | 233; 304 | 866; 1,026 |
+
+Five runs met the aim, one of them by only 15 ms. The sixth missed it while the host withheld a third of the cores. Nothing in the gateway's path had changed, so the gain is that of the quieter machine and of the changes in the lanes' admission, which were not measured apart. The guess that asia cannot reach 1.4 s was wrong. With blocks of 1 s, the p90 is 2.3 to 2.5 s, and the p99 depends on the few settlements that miss the next cutoff. Separate machines were not tried.
+
+### Earlier, on overloaded machines
+
+**No run met either aim, and none had an idle machine or a valid check.** These are all runs since the faster feed, of 15 or 20 s each, in batches unless marked. Times are p50 and p99 in ms. The machines were:
 
 - A: 16 of 32 virtual cores, while the payments of docs/gateway.md took the others. The host withheld the number of cores in parentheses.
 - B: all 32 of such a machine, with overlapping heights.
@@ -80,11 +99,29 @@ An unbounded HTTP/1.1 client opened 10,000 TLS connections a second until both s
 | | | C | 664; 914 | 403; 754 | 1,509; 2,125 |
 | | | C | 635; 878 | 388; 606 | 1,387; 1,821 |
 
-An unsettled hold met `overloaded` at a node, and the benchmark repeats no request. Before the faster feed, us-east and eu-central took 3,710 and 5,197 ms on C with blocks of 1 s. Without delays, two validators and both banks on three shared cores took 1,779 and 2,352 ms.
+An unsettled hold met `overloaded` at a node, and the benchmark then repeated no request. Before the faster feed, us-east and eu-central took 3,710 and 5,197 ms on C with blocks of 1 s. Without delays, two validators and both banks on three shared cores took 1,779 and 2,352 ms.
 
-What stands in the way:
+What seemed to stand in the way:
 
 - **With blocks of 1 s, the limit is about 2.3 s**: a wait of up to 1 s, one more block, and a commit of 0.23 s. It holds only if the settlement makes the very next cutoff. A block commits after 0.3 s, but the payee's program had it after 0.5 to 0.8 s in the better runs, and must then sign 3,000 settlements at once and get them to the proposer. Each miss costs a second. The 0.2 to 0.5 s between the commit and the event are the download of the whole block, its verification, the conversion and JSON, which run one after another and were not timed apart. Converting parts of a block as they arrive is impossible, because only the whole block verifies. The statement index would shorten the download only for a bank with a small share of the block.
 - **That burst meets the origin's flow control**, for which the report shows 6 to 41 refusals a second in five of the eight runs with long blocks. The SDK repeats them a second later.
 - **With short blocks, distance decides.** A reservation from asia takes 0.65 s at the median, and the flow has two such steps and two deliveries, so that pair cannot reach a p99 of 1.4 s with proposers in us-east.
 - Each gateway needs 0.5 to 0.9 cores on average, but all of it just after a commit, when the 25 validators on the same machine are busiest too. Separate machines would show how much of the miss that is.
+
+## What an independent review found
+
+`TestGatewayAnswersMatchTheChainAcrossKillsPausesAndFreezes` races payments, holds, cancels and returns at three copies, and compares every answer with the blocks. About 3,400 answers in three runs had no wrong status, and the feeds and statements were complete. The defects came from reading the code, except the last:
+
+| Defect | Change |
+|---|---|
+| The SDK returns the first node's refusal, so one faulty node blocked every payment: each repetition went back to it. | `Config.ConfirmsRefusals` asks every healthy node. It is off for other programs, which can select a node and expect a quick refusal. |
+| Any token could read the terms of any hash-locked hold from the errors of a settlement, and a limited one could settle it. | The caller must be a party, or have the preimage and no limit, before any other check. |
+| A limited token could tell which IDs another account had used, from a status as a payee, and whom they had paid, from the error of a return. | One answer for all of them, as at a node |
+| Idle connections without a token filled the limit. | The oldest of them is evicted. The node's limiter was not reused, because it depends on the node's budgets for each client. |
+| A copy whose own stream met a pruned block answered `pruned` to a recent cursor. | `unavailable` |
+| Pages of events for slow readers had no bound. | A budget of events |
+| A hold with an ID that was paid before the migration stayed `unknown` forever. | `conflict` |
+
+With a paused validator and 20,000 payments a second, the gateway had 2.9 GB at its 100,000 requests. That is the goroutine of each payment, and was not reduced.
+
+The HTTP/2 run that left 2% without an answer was most likely the benchmark's client. With `StrictMaxConcurrentRequests`, Go 1.26.8 and a plain server that allows 1,000 streams and takes 1 s, 289 of 1,900 concurrent requests and 999 of 2,500 had an answer after 15 s. With a semaphore in its place, all had one within 5 s. The run at 10,000 a second was not repeated.

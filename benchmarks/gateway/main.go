@@ -98,7 +98,7 @@ func runBank(isPayee bool, gatewayFlags []string, run func(*bank, context.Contex
 const maxStreamsPerConnection = 1000
 
 // connectionPool queues the requests that its connections cannot carry. HTTP2Config.StrictMaxConcurrentRequests cannot
-// replace that: it counts waiting requests as streams, so a connection stalls forever once they alone reach the limit.
+// replace that: with it, a connection stalls once many requests wait. See journal/gateway.md.
 type connectionPool struct {
 	http.Client
 	slots *semaphore.Weighted
