@@ -54,3 +54,14 @@ func TestLimitedGatewayTokenNeitherEndsNorSeesThePaymentsOfOthers(t *testing.T) 
 	limited.requireAnswer(`200 {"status":"paid"`, statusPath+"own", nil)
 	other.requireAnswer(`200 {"status":"settled"`, "/v1/holds/settle", end.with("preimage", "07"))
 }
+
+func TestGatewaySendsEachNodeItsOwnToken(t *testing.T) {
+	t.Parallel()
+	c, founders := foundConsortium(t, 2, latestRelease)
+	rejecting, accepting := founders[0].apiAddress, founders[1].apiAddress
+	g := newGatewayProcess(t, append(listKeyFlags(t, 1), "--genesis", c.genesis.Hash().String(), "--node", rejecting+","+accepting,
+		"--token-file", writeLines(t, "revoked"), "--node-token", accepting+"="+writeLines(t, consortiumToken))...).start()
+	g.requireAnswer(`200 {"status":"paid"`, "/v1/payments", newGatewayPayment("a", deriveAddress(1), deriveAddress(2), "X0", "1"))
+	g.requireAnswer(`422 {"status":"failed"`, "/v1/payments", newGatewayPayment("b", deriveAddress(1), deriveAddress(2), "X0", "9999999"))
+	g.requireAnswer(`200 .*"type":"debit"`, "/v1/events?cursor=1", nil)
+}
