@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"nerova.example/ledger/internal/config"
@@ -99,6 +100,9 @@ func (s *Synchronizer) newPlanRunner() func(context.Context, recovery.Offers) bo
 	var verifyAt time.Time
 	return func(ctx context.Context, offers recovery.Offers) bool {
 		local.Condition, local.Rebuild = s.request.GetCondition(), s.getRebuildProgress()
+		if local.Condition == recovery.Overwritten {
+			local.DownloadedSize = sumFileSizes(config.StateDirectory(s.options.Home))
+		}
 		if local.Verification == recovery.Unavailable && !time.Now().Before(verifyAt) {
 			local.Verification = recovery.Due
 		}
@@ -114,6 +118,17 @@ func (s *Synchronizer) newPlanRunner() func(context.Context, recovery.Offers) bo
 		}
 		return action == recovery.Resume
 	}
+}
+
+// sumFileSizes counts an unreadable directory or file as empty.
+func sumFileSizes(directory string) (size int64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 func (s *Synchronizer) verifyState(ctx context.Context) recovery.Progress {

@@ -49,6 +49,22 @@ func runSnapshotRequest(t *testing.T, s *Synchronizer, request recovery.Request)
 	return s.loadSnapshot(ctx, s.openClient(s.storage.signer))
 }
 
+// The node has no blocks, so its rebuild is only the import of the genesis state.
+func TestShortOutageDiscardsNoLargeDownload(t *testing.T) {
+	const downloadedSize = 20e9
+	synctest.Test(t, func(t *testing.T) {
+		s := newSynchronizerWithoutPeers(t)
+		pagesPath := filepath.Join(config.StateDirectory(s.options.Home), "pages")
+		require.NoError(t, os.Truncate(pagesPath, downloadedSize)) // The file is sparse.
+
+		err := runSnapshotRequest(t, s, recovery.Request{Cause: recovery.CauseBlocksPruned, Height: new(uint64(7))})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		info, err := os.Stat(pagesPath)
+		require.NoError(t, err)
+		require.EqualValues(t, downloadedSize, info.Size())
+	})
+}
+
 func TestMissingStateIsRebuiltWithoutPeers(t *testing.T) {
 	// Release 5 stores no cause.
 	request := recovery.Request{Reason: "open data: a snapshot is needed: the state is missing at height 22"}

@@ -58,6 +58,8 @@ type Local struct {
 	// HasManifest means that the state store opens. HasFailedToStart means that a start needs a damaged part of it.
 	HasManifest, HasFailedToStart bool
 	Verification, Rebuild         Progress
+	// DownloadedSize is the size in bytes of an Overwritten state, and otherwise zero.
+	DownloadedSize int64
 	// Jitter is from 0 to 1, and differs between nodes. It lets one of them resume first, whose offer then keeps the others waiting.
 	Jitter float64
 }
@@ -76,12 +78,18 @@ func Plan(local Local, offers Offers) Action {
 		return Resume
 	case isSuspect && local.Verification == Due:
 		return VerifyState
-	case local.Rebuild == Due && (isUnusable || offers.Elapsed > rebuildDelay):
+	case local.Rebuild == Due && (isUnusable || offers.Elapsed > computeRebuildDelay(local)):
 		return StartRebuild
 	case isSuspect && shouldResumeDamaged(local, offers):
 		return Resume
 	}
 	return AwaitSnapshot
+}
+
+// computeRebuildDelay adds the time that downloading local.DownloadedSize again would take. The rebuilt state replaces
+// the partial download, and a new node rebuilds within seconds, so a short outage would otherwise discard hours of progress.
+func computeRebuildDelay(local Local) time.Duration {
+	return rebuildDelay + time.Duration(float64(local.DownloadedSize)/snapshotBytesPerSecond*float64(time.Second))
 }
 
 // shouldResumeDamaged reports whether to start on a state that does not verify. Nodes with different

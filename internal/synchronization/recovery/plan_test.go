@@ -50,6 +50,8 @@ func TestPlanPrefersASnapshotThenTheLocalStateThenARebuild(t *testing.T) {
 		"a start would end the rebuild":   {modify(func(l *Local) { l.HasFailedToStart, l.Rebuild = true, Running }), halted, AwaitSnapshot},
 		"sources may return":              {Local{Condition: Overwritten, Verification: Succeeded}, halted, AwaitSnapshot},
 		"sources have not returned":       {Local{Condition: Overwritten}, late, StartRebuild},
+		"a large download waits longer":   {Local{Condition: Overwritten, DownloadedSize: 100e9}, Offers{Elapsed: 33 * time.Minute}, AwaitSnapshot},
+		"but not indefinitely":            {Local{Condition: Overwritten, DownloadedSize: 100e9}, Offers{Elapsed: 34 * time.Minute}, StartRebuild},
 		"overwritten, and then rebuilt":   {Local{Condition: Overwritten, Rebuild: Succeeded}, late, Resume},
 		"rebuilt, but a peer has a state": {Local{Condition: Overwritten, Rebuild: Succeeded}, Offers{Count: 1}, AwaitSnapshot},
 	} {
