@@ -19,6 +19,8 @@ type savepointWriter struct {
 	readers       []*branchReader
 	overlayPage   overlayPage
 	overlayBuffer [2 * pageSize]byte
+	// freedBranches holds the results of freeSubtree until the subtree that replaces them is written.
+	freedBranches []cacheKey
 	// unsynced collects the written nodes. syncing holds the earlier ones, whose sync has started.
 	unsynced, syncing unpublishedNodes
 }
@@ -81,7 +83,12 @@ func (w *savepointWriter) replaceSubtree(siblings *branchReader, previous refere
 	if err := w.freeSubtree(previous, depth); err != nil {
 		return err
 	}
-	return w.writeSubtree(c)
+	if err := w.writeSubtree(c); err != nil {
+		return err
+	}
+	// A sync within writeSubtree must not evict them, because the remaining patches would each read their base from the disk.
+	w.unsynced.replacedBranches, w.freedBranches = append(w.unsynced.replacedBranches, w.freedBranches...), w.freedBranches[:0]
+	return nil
 }
 
 // loadWholeNode is child.loadUnwritten that applies a patch to its base.
@@ -362,7 +369,7 @@ func (w *savepointWriter) freeSubtree(r reference, depth int) error {
 	if r.isLeaf() || w.keptBranches[r] {
 		return nil
 	}
-	w.unsynced.replacedBranches = append(w.unsynced.replacedBranches, r.getCacheKey())
+	w.freedBranches = append(w.freedBranches, r.getCacheKey())
 	reader := w.acquireReader()
 	defer w.releaseReader(reader)
 	branch, err := reader.loadNode(child{reference: r}, depth)
