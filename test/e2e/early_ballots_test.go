@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,11 +14,18 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
-// startOverlappingRun returns four validators under load, whose heights last over twice the block interval. Validator 0 is a pair.
+// newOverlappingScenario has four validators, whose heights last over twice the block interval.
+func newOverlappingScenario() *scenario.Scenario {
+	plan := newFastScenario(4, latestRelease)
+	plan.BlockIntervalMs, plan.LinkDelayMs = 100, 75
+	return plan
+}
+
+// startOverlappingRun runs newOverlappingScenario under load. Validator 0 is a pair.
 func startOverlappingRun(t *testing.T) *checkedRun {
 	t.Helper()
-	plan := newFastScenario(4, latestRelease)
-	plan.BlockIntervalMs, plan.LinkDelayMs, plan.Standbys = 100, 75, []int{0}
+	plan := newOverlappingScenario()
+	plan.Standbys = []int{0}
 	return startBackgroundLoad(t, plan)
 }
 
@@ -73,4 +81,26 @@ func TestPromotionsAndKillsBetweenTwoHeightsNeedNoFence(t *testing.T) {
 		require.Zero(t, run.readSigningRecord(index).FenceHeight, "validator %d", index)
 	}
 	run.requirePromisesAfterOutage()
+}
+
+// The marks of the three restored validators hold both heights of the abandoned chain. The quorum needs all three.
+func TestValidatorsThatAbandonTwoOverlappingHeightsVoteWithoutAFence(t *testing.T) {
+	t.Parallel()
+	run, restored := startBackgroundLoad(t, newOverlappingScenario()), []int{1, 2, 3}
+	run.waitForEarlyBallot(1)
+	run.applyAction(scenario.SaveDisk, restored...)
+	run.waitForBlocks(10)
+	abandonedHeight := run.waitForEarlyBallot(1)
+	run.applyAction(scenario.Kill, 0, 1, 2, 3)
+	run.applyAction(scenario.RestoreDisk, restored...)
+	for _, index := range restored {
+		run.runCommand(index, "fence", "override", overrideFlag, "--abandon-blocks-after", fmt.Sprint(readStoredHeight(t, run.getHome(index))))
+		require.Zero(t, run.readSigningRecord(index).GetHighestSignedHeight())
+	}
+	run.applyAction(scenario.Start, restored...)
+	run.waitForEarlyBallot(1)
+	run.waitForHeight(abandonedHeight+2, restored...)
+	for _, index := range restored {
+		require.Zero(t, run.readSigningRecord(index).FenceHeight, "validator %d", index)
+	}
 }
