@@ -48,6 +48,13 @@ type voteHistory struct {
 	certifiedHeights map[protocol.Hash]uint64
 	// hasForgedVote may name a height beyond the fault phase.
 	hasForgedVote map[hostHeight]bool
+	// isEarly holds the ballots that a process has requested as early ones. A ballot's bytes do not show that.
+	isEarly map[voterBallot]bool
+}
+
+type voterBallot struct {
+	key    protocol.PublicKey
+	ballot protocol.Ballot
 }
 
 type hostHeight struct {
@@ -59,8 +66,23 @@ func newVoteHistory() voteHistory {
 	return voteHistory{
 		ballots: map[voterHeight][]sentBallot{}, power: map[protocol.Ballot]uint64{}, decided: map[uint64]protocol.Hash{},
 		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{}, hasForgedVote: map[hostHeight]bool{},
-		certifiedHeights: map[protocol.Hash]uint64{},
+		certifiedHeights: map[protocol.Hash]uint64{}, isEarly: map[voterBallot]bool{},
 	}
+}
+
+// recordEarlyBallots must precede the execution of request, whose write may outlast its reply.
+func (v *voteHistory) recordEarlyBallots(voter *host, request signer.Request) {
+	for _, early := range request.EarlyBallots {
+		v.isEarly[voterBallot{voter.key.PublicKey(), early.Ballot}] = true
+	}
+}
+
+// getVotingHeight returns the height whose parent voter had committed when it signed ballot.
+func (v *voteHistory) getVotingHeight(voter *host, ballot protocol.Ballot) uint64 {
+	if ballot.CanBeEarly() && v.isEarly[voterBallot{voter.key.PublicKey(), ballot}] {
+		return ballot.Height - 1
+	}
+	return ballot.Height
 }
 
 func (v *voteHistory) verifySignature(key protocol.PublicKey, digest protocol.Hash, signature protocol.Signature) bool {
@@ -111,7 +133,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	if p.host.isByzantine || p.host.pair != nil {
 		return
 	}
-	p.host.signedHeight = max(p.host.signedHeight, vote.GetProvenHeight()+1)
+	p.host.signedHeight = max(p.host.signedHeight, s.votes.getVotingHeight(p.host, vote.Ballot))
 	if sent := s.votes.findSent(p.host, vote.Ballot); sent != nil {
 		if sent.isForgotten {
 			sent.sentAt, sent.isForgotten = s.now, false

@@ -37,7 +37,7 @@ type pair struct {
 	// service is nil until stoppedUntil.
 	service      *signer.Shared
 	stoppedUntil time.Duration
-	// signedHeight is the highest height of any released signature. A ballot that can be early counts for the height before.
+	// signedHeight is the highest height of any released signature. An early ballot counts for the height before.
 	signedHeight uint64
 }
 
@@ -125,7 +125,7 @@ func (s *simulation) checkReleasedBallots(p *process, ballots []protocol.Ballot)
 			continue
 		}
 		key := voterHeight{shared.hosts[0], ballot.Height}
-		shared.signedHeight = max(shared.signedHeight, ballot.GetProvenHeight()+1)
+		shared.signedHeight = max(shared.signedHeight, s.votes.getVotingHeight(p.host, ballot))
 		s.votes.power[ballot] += getPower(s.ledger.getValidators(ballot.Height), p.host)
 		for _, earlier := range s.votes.ballots[key] {
 			s.checkVotePair(p, earlier.Ballot, ballot)

@@ -34,6 +34,7 @@ const (
 
 // CallSigner implements replica.Environment. Other events run before the signer executes the request, and until its reply.
 func (p *process) CallSigner(request signer.Request, done func(signer.Reply, error)) {
+	p.simulation.votes.recordEarlyBallots(p.host, request)
 	if p.host.pair != nil {
 		p.callSharedSigner(request, done)
 		return
