@@ -46,6 +46,7 @@ The audit found one older defect. A second prevote at a height replaced the time
 - Each of 18 rules has a mutation. Nine fail a scenario of the simulator. The other nine fail a test of their package: a correct node never asks for what the signer's own checks refuse, or another rule hides the loss.
 - The signer and the body store crash at every file operation of a schedule with an orphan and a later round, with 20 ways to tear the writes.
 - Five validators in five regions, on real TCP with 100 ms blocks and 3,000 tx/s, had a disk restored, a disk wiped, a standby promoted, a signer restored, and four of them killed at once. The checker found no violation among 138,124 payments, and one round failed. The end-to-end tests inject the same faults right after an early ballot.
+- A separate review found no second signature for a step. It added an override between two heights and slow signers to the simulator (40 seeds each), and abandoned two overlapping heights on real processes. It found one defect: a disk error in a request with only early ballots panicked while the error was being described.
 
 ## Wrong guesses
 

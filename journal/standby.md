@@ -52,6 +52,15 @@ The cause was TCP's slow start. A larger initial window, set on each host's rout
 
 Each standby had parked its sessions less than 35 s before its switch. We did not measure whether a window lasts for hours, or under another algorithm than BBR. Above 128 validators a share is too small to send.
 
+The padding has a cost on a slow link. Each of its two connections gets the full share, so a starting standby sends and receives up to 8 MiB. Five pairs ran 250 ms blocks at 4,000 tx/s for 22 s, with both nodes of a pair behind one link of 50 Mbit/s. Three pairs restarted both nodes around a promotion. The variants alternated, at a load average of 25 to 57.
+
+| Variant | `missed_votes` in all | p99 |
+|---|---|---|
+| Padding | 0; 0 | 1.40 s; 1.68 s |
+| None | 2; 2 | 0.94 s; 0.88 s |
+
+No round failed. The likely cause is that the padding fills the link's queue ahead of the active node, whose send queue cannot see it. A smaller share, or one peer at a time, is untried.
+
 ## Wrong guesses
 
 - We blamed the misses at short blocks on a standby that downloads blocks instead of executing proposals. It still does, and pulls the missing batches in time once its connections have a window.
