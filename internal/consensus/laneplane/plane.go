@@ -71,6 +71,8 @@ type heightState struct {
 	hasNamedRanges, hasFailedWithRanges bool
 	closing                             *closingBlock
 	report                              tipsReport
+	// reportDeadline ends this node's wait for tips in the current round, and is zero before that wait.
+	reportDeadline time.Duration
 	// isCensored is dissemination.Status.IsCensored.
 	isCensored bool
 	// censoredAt is when isCensored was set. isCensorshipShared means that a quorum then ended round 0 sooner than a deadline could.
@@ -164,7 +166,7 @@ func (p *Plane) EnterRound(now time.Duration, failure dissemination.RoundFailure
 	} else if failure.WasOwnProposalLate {
 		p.blockLimit.recordFailure(p.core.CountUnits(p.Current.Self().Key()), true)
 	}
-	p.current.hasFailedWithRanges, p.current.closing = p.current.hasNamedRanges, nil
+	p.current.hasFailedWithRanges, p.current.closing, p.current.reportDeadline = p.current.hasNamedRanges, nil, 0
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
 	if state := p.current; state.isCensored && p.State.Round() == 1 {
 		state.isCensorshipShared = now < state.censoredAt+maxAgreementDelay+state.pullTime

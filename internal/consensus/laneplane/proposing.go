@@ -1,6 +1,7 @@
 package laneplane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// maxReportWait is how long after the cutoff a proposer waits for the tips of a majority.
+	// maxReportWait is how long a proposer, once its block is due, waits for the tips of a majority.
 	maxReportWait = 150 * time.Millisecond
 	// From verificationLead before the cutoff, a proposer verifies each batch at once, so that little remains afterwards.
 	verificationLead = 15 * time.Millisecond
@@ -55,8 +56,11 @@ func (p *Plane) closeBlock(now, cutoffAt time.Duration, wallTimeMs uint64, paren
 			return append(effects, effect.Wake{At: cutoffAt - verificationLead})
 		case now < cutoffAt:
 			return append(append(effects, p.core.VerifyNow(now)...), effect.Wake{At: cutoffAt})
-		case state.hasFailedWithRanges && now < cutoffAt+maxReportWait && !p.hasMajorityReported():
-			return append(effects, effect.Wake{At: cutoffAt + maxReportWait})
+		case state.hasFailedWithRanges && !p.hasMajorityReported():
+			// A replacement for the expected proposer learns of its turn after the cutoff, and so do those who report to it.
+			if state.reportDeadline = cmp.Or(state.reportDeadline, now+maxReportWait); now < state.reportDeadline {
+				return append(effects, effect.Wake{At: state.reportDeadline})
+			}
 		}
 		ranges, excessUnits := p.selectRanges(now, state, parent, &effects)
 		state.closing = &closingBlock{parentHash: parent.Hash, ranges: ranges, timeMs: wallTimeMs, excessUnits: excessUnits}
