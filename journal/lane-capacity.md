@@ -1,0 +1,110 @@
+# The capacity of lanes
+
+## Problem
+
+[On 150 machines](lanes-on-the-fleet.md), release 5.1 held 45,000 tx/s at a p99 of 1.89 s. Version 6 took 2.43 s at 35,000, and refused 8% at 45,000 with idle cores. The aim was 1.3 times the rate of release 5.1.
+
+**Lanes now hold about the same rate as release 5.1, and not 1.3 times.** No fleet had run these changes when this was written.
+
+## Method
+
+One machine of 32 AMD EPYC cores without AVX-512, a network namespace for each host, the reference round trips and an MTU of 60,000. Validators are pinned to their cores, and the clients and the packet router have the others. The data is in memory, so no disk is measured. There are 3 million Zipf accounts, and each figure is one step of 9 to 11 s in one run of `devnet run --steps`. With 10 or 15 validators, each admits far more of the load than one of 150. *Uneven* adds a busy loop on both cores of two validators and on one core of three others.
+
+The rows come from three such machines, whose speeds were not compared: release 5.1 on two cores ran on the second, and variants A to D on the third.
+
+## The cause
+
+The first change made every refusal [name its limit](../docs/monitoring.md#refusals-under-load). Of those that it counted at saturation, 62 to 94% said `block`: the lanes carried what their owners believed that they could execute.
+
+That belief was a feedback loop. A proposer announced a prefix whenever it had executed the last one, so from a moderate load on, execution never paused. Each part copies and hashes the upper trie again, and so the parts grew in number until they filled the interval. The block limit divides a block by that time. It therefore came out near the current rate, whatever the machine could do.
+
+| Equal parts of a block of 48,000 transfers, 10 million accounts, two shared cores with AVX-512 | 1 | 2 | 3 | 5 | 10 |
+|---|---|---|---|---|---|
+| µs of CPU time for each transfer (`benchmarks/execution`, one run) | 5.7 | 6.1 | 6.0 | 8.2 | 11.6 |
+
+## Changes
+
+15 validators of one core. Each row adds to the previous one.
+
+| | Cores at 30,000 or 35,000 tx/s | Block limit there | Highest step with p99 ≤ 2 s | Goodput of 70,000 |
+|---|---|---|---|---|
+| Release 5.1, two machines | 0.60 at 30,000; 0.67 at 35,000 | | 40,000 at 1.64 s; 35,000 at 1.67 s, and 45,000 took 2.07 s | 50,100 and 44,600, with unanswered payments |
+| `3b54042b` | 0.87 at 30,000 | 46,000 | 30,000 at 1.73 s | 30,700 |
+| A part waits until its execution takes a third of the time to the cutoff | 0.77 at 30,000 | 71,000 | 30,000 at 1.45 s | 32,500 |
+| `5ad66a05`: a part has at least 40% of a block when the node is busy; hints; a third of the batches. It also has faster state and signature code | 0.72 at 35,000 | 87,000 | 45,000 at 1.82 s | 46,400 |
+
+The last row's changes were not measured apart on whole nodes. In `BenchmarkFindInvalid`, hints save 2.9 of 6.6 µs without AVX-512 and 0.6 of 1.9 µs with it, so owners add them only if a third of the power needs them.
+
+10 validators of two cores. p99 in seconds:
+
+| Even machines, tx/s | 60,000 | 70,000 | 75,000 | 85,000 | 90,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| Release 5.1 | 1.74 | | 1.67 | | 2.13 | 7.3 at 110,000 |
+| `3b54042b` | 2.57 | | 33% refused at 80,000 | | | |
+| The first change alone | 1.58 | | 9% refused at 80,000 | | | |
+| Variant D below | | 1.51 | | 1.58 | | 2.17 |
+
+| Uneven machines, tx/s | 48,000 | 60,000 | 72,000 | Median cores at 48,000 |
+|---|---|---|---|---|
+| Release 5.1 | 1.67 at 45,000 | 1.72 | 3.2 at 75,000 | 0.82 at 45,000 |
+| `5ad66a05` | 2.60 at 45,000 | 1.5% refused | 8% refused at 75,000 | 0.99 at 45,000 |
+| A: `abdfa07d`, which has the changes for a failed third | 1.70 | 2.08 | 2.25 | 1.09 |
+| B: A with an execution budget of 1,100 ms | 1.81 | 1.98 | 2.92 | 1.06 |
+| C: B, and owners tolerate 125 ms of queueing, not 75 | 1.95 | 2.24 | 3.21; 496 refused | 1.02 |
+| D: C with large batches at any utilization, and signature groups of 3,072 | 1.57 | 1.91 | 2.19 | 0.94 |
+
+A to C lost 30 to 70 s of CPU time to other tenants and D only 2, so D's gain is uncertain. The product has A with D's signature groups, and large batches from a utilization of 15 to 30%. **That combination was not run on this machine.** B and C only lengthened the heights under overload.
+
+## Where the time goes
+
+Variant D on even machines. Stages are milliseconds from the cutoff until half, 90% and the last of the validators had finished them.
+
+| | Limit | 70,000 tx/s | 85,000 | 100,000 |
+|---|---|---|---|---|
+| Receipt: p50; p99 | 740; 1,277 | 961; 1,511 | 1,023; 1,581 | 1,421; 2,168 |
+| Proposal | 46, 100, 101 | 130, 173, 174 | 159, 198, 202 | 370, 410, 413 |
+| Prevote | 46, 100, 101 | 149, 195, 223 | 185, 245, 294 | 403, 533, 565 |
+| Committed | 185, 232, 233 | 335, 370, 380 | 396, 432, 459 | 731, 803, 862 |
+| Cores: median; busiest | | 1.25; 1.39 | 1.50; 1.58 | 1.79; 1.89 |
+
+The processors are now full when the p99 passes 2 s, and the delay is the proposer's last part. These are the shares of CPU time near saturation, with AVX-512:
+
+| | Trie: staging; reading | Signatures | Rules, decoding, conservation | Network, lanes, event loop | Storage | Garbage collection | API |
+|---|---|---|---|---|---|---|---|
+| The fleet, before | 18%; 9% | 20% | 18% | 16% | 10% | 6% | 2% |
+| Five validators, with the first changes | 15%; 10% | 13% | 21% | 8% | 10% | 5% | 17% |
+
+## What stands in the way
+
+A transfer costs 18 µs with lanes at 85,000 tx/s, and 19 µs with release 5.1 at 75,000. Both verify each signature once and update the trie in about three parts, with the same code. Lanes save bytes, but everything that is particular to them is now 8% of the time, so even its removal would not give 1.3 times. The rest is flat: no function has over 4%. The signature cache, which lanes hardly use in a large set, takes 1.6%, and the set of a prefix's digests 0.8%.
+
+## Overload and failed rounds
+
+`TestGoodputStaysNearTheCapacityUnderCPUOverload`, the mean over 12 seeds of the p99 from a payment's last admission:
+
+| Change | s |
+|---|---|
+| None | 8.7 |
+| A lane's share of a full block doubles with each commit that its next batch has missed | 8.1 |
+| Also one window for all lanes; rejected | 8.1 |
+
+On 40 seeds it is now 6.3 to 10.9 s, and 15.3 s on one that fails two rounds. On the one seed that I traced, the median was 3.6 s. Half of its tail was receipts from lagging nodes, which the simulator's clients do not leave, and half was the wait for a block. I suspect a lagging owner, whose window only its own commit frees.
+
+On whole nodes, the accepted p99 under overload was 3.1 to 4.9 s on the quiet machines, and up to 5.5 s on a busy one. It includes up to three retries of a second each. No step was long enough to measure the worst 10 s.
+
+A proposer of round 1 now repeats the executed prefix of round 0, beside its own block limit. Only the remainder is executed again. Blocks under 1,500 units have no prefix, so `TestFailedRoundsMultiplyNeitherBytesNorExecutions` is unchanged. Keeping a whole block would need a state without its final system writes, and so one more part in every height. A prefix is also lost if one of its transactions expires between the rounds.
+
+A node that downloads blocks no longer verifies the pushed batches. That is a fifth of its CPU time by the profile; the effect on its lag is not measured.
+
+## Narrow links are unchanged
+
+At 50 Mbit/s, a relay needs 46 ms for the 29 copies of a batch. Owners settle at an acknowledgement delay of 75 ms, which leaves 29 ms for queueing. A queue with that service time waits so long at a utilization of 55%, which is about what the fleet showed. The simulator misses this: it commits 35,000 tx/s.
+
+50 validators at 16 Mbit/s have the same service time, and reproduce it: 7,100 and then 5,050 tx/s on 11 and 8 Mbit/s, with 83% of the refusals for `queueing`. The runs with a `pacingDelay` of 230 ms and with batches of 40 units exceeded their time limit and gave no result. Those are the next things to try. A validator that falls behind still gets each transaction twice, in a batch and in a block; it should fetch a block's ranges and rebuild it.
+
+## Wrong guesses
+
+- I first took the send queue's rate as the sign of a narrow link. The fleet's nodes never paced theirs at 50 Mbit/s, so batches would have grown exactly there. The utilization of the processors decides instead, because a narrow link lowers it.
+- I expected a larger execution budget to raise the capacity on uneven machines. Once the parts were few, the limit no longer bound before the processors did.
+- The first run on a fresh virtual machine was up to twice as slow, whichever release it had, probably from the first write to each page. Those runs are omitted, and one of them had made lanes look better than release 5.1.
+- Counting refusals only in the node missed most of them, because a client's share of the mempool refuses first.
