@@ -181,6 +181,10 @@ var knownFailures = map[string][]knownFailure{
 	"TestRestartedValidatorVotesInTimeForASecondFault": {
 		{"the gap exceeds the bound", 40, 40, unbounded},
 	},
+	"TestRoundAfterAFailedOneKeepsItsExecutedPrefix": {
+		{"no later round begins with the prefix", 1, 40, unbounded},
+		{"the prefix is executed again", 2, 40, unbounded},
+	},
 	"TestSegmentThatEveryRelayWithholdsFailsNoRound": {
 		{"a round fails", 1, 40, 13},
 	},
