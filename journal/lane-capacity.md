@@ -4,7 +4,7 @@
 
 [On 150 machines](lanes-on-the-fleet.md), release 5.1 held 45,000 tx/s at a p99 of 1.89 s. Version 6 took 2.43 s at 35,000, and refused 8% at 45,000 with idle cores. The aim was 1.3 times the rate of release 5.1.
 
-**Lanes now hold about the same rate as release 5.1, and not 1.3 times.** No fleet had run these changes when this was written.
+**Lanes now hold about the same rate as release 5.1, and not 1.3 times.** On [150 machines](#on-150-machines), both hold 35,000 tx/s and neither holds 45,000, but only lanes keep their goodput beyond that.
 
 ## Method
 
@@ -77,6 +77,19 @@ The processors are now full when the p99 passes 2 s, and the delay is the propos
 ## What stands in the way
 
 A transfer costs 18 µs with lanes at 85,000 tx/s, and 19 µs with release 5.1 at 75,000. Both verify each signature once and update the trie in about three parts, with the same code. Lanes save bytes, but everything that is particular to them is now 8% of the time, so even its removal would not give 1.3 times. The rest is flat: no function has over 4%. The signature cache, which lanes hardly use in a large set, takes 1.6%, and the set of a prefix's digests 0.8%.
+
+## On 150 machines
+
+`488fb8b7` ran once on the reference fleet without AVX-512, and release 5.1 after it. [The fleet's entry](lanes-on-the-fleet.md) has the tables. At 35,000 tx/s their p99 was 1.48 and 1.63 s, and at 45,000 it was 3.1 s with 0.4% refused, and 13.8 s. No step lay between those rates. Under overload, lanes committed 51,000 tx/s, with 94% of that in the worst 10 s and an accepted p99 of 3.9 s at three times the capacity, but 4.7 s at 80,000. These things stand in the way of 45,000:
+
+- **A failed round.** One height of that step failed its round 0, and the gap of 2.7 s caused the step's five worst seconds in a row. In the next step, a validator timed out after 427 ms with an outline but no proposal, so the proposer was probably still executing. The remainder after the cutoff can be 40% of a block, and it waits for the running part. The floor on a part's size trades exactly this for CPU time, and the deadline follows the usual proposer. A slow proposer should announce smaller last parts, or give up its turns sooner. Neither is tried.
+- **The rest of that step was marginal too.** Its other seconds had a p99 of 1.5 to 2.4 s, and one had refusals. The proposal took 243 ms instead of 128.
+- **The machines differ by a factor of three.** Their block limits ranged from 41,000 to over 123,000, and the slowest three validators fell 1.5 to 4.3 s behind. Of that step's refusals, 38% named `queueing`, 23% `origin` and 21% `block`.
+- **A node gets only 1.2 of its two cores.** The machine used 1.55 at saturation, with the tunnels, while two threads waited for a core on average. So the processors are probably oversubscribed during each height's execution and idle in between; I have no trace of that. The block limit caused 46% of the refusals at three times the capacity, and `queueing` 37%.
+
+The bytes for a transfer rose from 169 to 207 and more. Hints add 64 as owners become busy, and lagging validators download whole blocks; the run does not separate the two. At saturation, three nodes spent 25% on signatures, 19% on staging, 9% on reading the trie, 17% on rules, decoding and conservation, 10% on storage and 6% on garbage collection. The network, lanes and the event loop took 12%.
+
+At 50 Mbit/s the goodput was 15,900 tx/s, as before, and 85% of the refusals named `queueing`.
 
 ## Overload and failed rounds
 
