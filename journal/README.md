@@ -8,6 +8,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [early-ballots](early-ballots.md): the signing record, marks, fence and handshake for two heights, and a review of the delegation.
 - [gateway](gateway.md): when a payment has failed for good, a feed and statements without stored state, and the time of a hold between two banks.
 - [overlap](overlap.md): the second height in the replica, orphans, and what it gains and costs.
+- [rejoin-over-narrow-links](rejoin-over-narrow-links.md): why a lagging validator stays behind at 50 Mbit/s, and where a restart spends its time.
+- [recovery-planner](recovery-planner.md): typed causes for the choice between replay, snapshot and rebuild.
 - [replay-read-ahead](replay-read-ahead.md): how a cold replay keeps the disk busy, and where its time goes.
 - [full-size-state](full-size-state.md): upgrade, payment IDs, replay and the check of the whole state on 400 GB.
 - [transfer-cost](transfer-cost.md): the roofline with and without AVX-512, floating point in the signature kernels, and why payment records keep their layout.

@@ -53,6 +53,8 @@ type Plane struct {
 	sparesLaggardsUntil time.Duration
 	// suspended holds the validator indexes of the suspended proposers.
 	suspended []int
+
+	subscriptions subscriptions
 }
 
 // heightState is what a Plane knows about the blocks of one height.
@@ -125,7 +127,9 @@ func (p *Plane) BeginHeight(now time.Duration, height dissemination.Height) effe
 	p.layouts, p.current.pullTime = p.listLayouts(), pullDelay+roundTrip
 	p.core.BeginHeight(lanes.Height{Layouts: p.layouts, BlockInterval: p.getBlockInterval(), RoundTrip: roundTrip, NeedsHints: needsHints(height.Current)})
 	p.core.SetBlockLimit(p.blockLimit.getLaneUnits())
-	return nil
+	effects := p.subscriptions.beginHeight(now, height, p.getBlockInterval())
+	p.core.SetLagging(p.subscriptions.isLagging)
+	return effects
 }
 
 // needsHints reports whether the connected validators that need hints have a third of the power. The others can do without the rest.

@@ -45,6 +45,8 @@ type store struct {
 	staleUntil time.Duration
 	// resumedAt is when this node last missed batches for reasons of its own.
 	resumedAt time.Duration
+	// isLagging is the argument of Plane.SetLagging.
+	isLagging map[protocol.PublicKey]bool
 }
 
 func (s *store) setTerms(layouts []*Layout) {
@@ -169,7 +171,9 @@ func (s *store) relayBatch(layout *Layout, held *heldBatch, priority sendqueue.P
 	}
 	var recipients []protocol.PublicKey
 	for _, index := range layout.listRecipients(&held.BatchHeader, uint16(selfIndex)) {
-		recipients = append(recipients, layout.getKey(index))
+		if key := layout.getKey(index); !s.isLagging[key] || held.Relays[layout.groupOf[index]] == index {
+			recipients = append(recipients, key)
+		}
 	}
 	if len(recipients) == 0 {
 		return nil

@@ -33,11 +33,14 @@ func (f *fleet) interceptDownload(source, destination *host, message wire.Messag
 	return true
 }
 
-// selectFailedRegions marks FailedCount hosts, in the order of regionNames.
+// selectFailedRegions marks FailedCount hosts, in the order of regionNames. A BitRate limits their links from now on.
 func (f *fleet) selectFailedRegions() {
 	byRegion := slices.SortedStableFunc(slices.Values(f.hosts), func(a, b *host) int { return cmp.Compare(a.region, b.region) })
 	for _, target := range byRegion[:f.FailedCount] {
 		f.isFailed[target.index] = true
+		if f.BitRate != 0 {
+			f.limitBitRates(target, f.BitRate, f.BitRate, f.LoadDuration)
+		}
 	}
 }
 

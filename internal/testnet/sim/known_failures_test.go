@@ -178,6 +178,9 @@ var knownFailures = map[string][]knownFailure{
 	"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_750ms": {
 		{"p99 exceeds the limit", 2, 40, 1.5},
 	},
+	"TestRestartedValidatorRejoinsOverALinkThatOnlySufficesForBlocks": {
+		{"the validator does not vote under load", 40, 40, unbounded},
+	},
 	"TestRestartedValidatorVotesInTimeForASecondFault": {
 		{"the gap exceeds the bound", 40, 40, unbounded},
 	},

@@ -21,3 +21,17 @@ func TestRestartedRegionVotesAlthoughDownloadsTakeLongerThanHeights(t *testing.T
 		requireLess(t, result.RejoinMax, 4*time.Second, "the last validator votes late")
 	})
 }
+
+// The link carries the batches or the blocks, which take 500 kbit/s, but not both.
+func TestRestartedValidatorRejoinsOverALinkThatOnlySufficesForBlocks(t *testing.T) {
+	runOnSeeds(t, func(t *seededTest) {
+		result := RunFleet(FleetOptions{
+			Options: Options{Seed: t.seed, ValidatorCount: 7}, Fault: FleetKill, FailedCount: 1, RecordsRegions: true, Rate: 300,
+			BitRate: 900_000, BlockInterval: time.Second, OutageDuration: 8 * time.Second, LoadDuration: 70 * time.Second,
+		})
+		require.Nil(t, result.Violation)
+		t.Logf("rejoined after %s", result.RejoinMax)
+
+		requireLess(t, result.RejoinMax, 55*time.Second, "the validator does not vote under load")
+	})
+}

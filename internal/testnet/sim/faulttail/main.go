@@ -32,7 +32,7 @@ var (
 	loadDuration     = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
 	failoverDelay    = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
 	discountPercent  = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
-	mbits            = flag.Float64("mbit", 50, "Mbit/s of each uplink and downlink under --fault narrow")
+	mbits            = flag.Float64("mbit", 0, "Mbit/s of each uplink and downlink under --fault narrow (default 50), or else of the --failed validators")
 	costFactor       = flag.Int("cost-factor", 8, "factor on the CPU time per transaction under --fault overload")
 	needsHints       = flag.Bool("hints", false, "send signature hints with each transaction, as machines without AVX-512 need")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
@@ -57,6 +57,9 @@ func main() {
 		return nil
 	})
 	flag.Parse()
+	if *mbits == 0 && sim.FleetFault(*fault) == sim.FleetNarrow {
+		*mbits = 50
+	}
 	err := validateFlags()
 	if err == nil && sim.TransactionWeight == 1 {
 		err = runWithOverlay()
@@ -79,7 +82,7 @@ func validateFlags() error {
 		return errors.New("--count, --workers and --rate must be at least 1")
 	case *failedCount < 0 || *failedCount > *validatorCount:
 		return fmt.Errorf("--failed is %d, expected 0 to %d", *failedCount, *validatorCount)
-	case *mbits < 0.001 || *costFactor < 1:
+	case *mbits != 0 && *mbits < 0.001 || *costFactor < 1:
 		return errors.New("--mbit must be at least 0.001, and --cost-factor at least 1")
 	case *discountPercent < 0 || *discountPercent > 100:
 		return errors.New("--discount must be from 0 to 100")
