@@ -6,7 +6,7 @@
 
 ## Method
 
-The figures are from `7bd82484` or `1447bd05`, on seeds 0 to 3 unless a count is given. *Confirmed* means that an uncommitted variant of the scenario, or a trace, showed the cause. *Suspected* causes come from reading the code and the output of a slightly earlier run. No suggested fix is built.
+The figures are from `7bd82484` or `1447bd05`, on seeds 0 to 3 unless a count is given. *Confirmed* means that an uncommitted variant of the scenario, or a trace, showed the cause. *Suspected* causes come from reading the code and the output of a slightly earlier run. [Lanes under faults](lanes-under-faults.md) has the later fixes.
 
 ## Worse under version 6
 

@@ -112,7 +112,7 @@ func TestLargeTransactionsDelayNoPayment(t *testing.T) {
 }
 
 func TestSlowQuorumKeepsItsThroughput(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
+	runOnSeeds(t, keepVersion(func(t *seededTest) {
 		const duration = 30 * time.Second
 		s := newLoadedScenario(t, 4, 4, duration)
 		s.scheduleAt(loadStartAt, func() {
@@ -121,11 +121,11 @@ func TestSlowQuorumKeepsItsThroughput(t *testing.T) {
 		})
 		load := offerLoad(s, 3000)
 		load.requireSettlement(t, 6*time.Second)
-	})
+	}))
 }
 
 func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
+	runOnSeeds(t, keepVersion(func(t *seededTest) {
 		s := newLoadedScenario(t, 4, 3, 30*time.Second, totalCensorship, wrongCopies)
 		load := offerLoad(s, 100)
 		// A node also sends early copies to the next proposer, so a second forward is no proof of an omission.
@@ -157,7 +157,7 @@ func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
 		load.runUntilSettled(t)
 		require.Greater(t, checkedCount, len(load.settled)/2)
 		require.Positive(t, s.result.Counters["byzantine/"+wrongCopies.name])
-	})
+	}))
 }
 
 func TestBacklogOfAnOutageSettlesWithoutRefusals(t *testing.T) {

@@ -23,11 +23,11 @@ func TestApprovedBurnOfAFrozenBalanceSucceedsOnce(t *testing.T) {
 		const upgradesEndAt, activationTimeout = 60 * time.Second, 20 * time.Second
 		var proposeBurn func()
 		proposeBurn = func() {
-			if s.ledger.system.Version < 5 && s.now < upgradesEndAt+activationTimeout {
+			if int(s.ledger.system.Version) < s.plan.targetVersion && s.now < upgradesEndAt+activationTimeout {
 				s.scheduleAfter(time.Second, proposeBurn)
 				return
 			}
-			require.EqualValues(t, 5, s.ledger.system.Version)
+			require.EqualValues(t, s.plan.targetVersion, s.ledger.system.Version)
 			proposal := s.signOperation(protocol.Propose{Actions: []protocol.Action{burn.AuthorizeBurn}}, longValidity, s.hosts[0].key)
 			burn.ProposalID = protocol.ComputeProposalID(proposal.ID())
 			s.submitTransaction(proposal)

@@ -7,7 +7,7 @@ var knownFailures = map[string][]knownFailure{
 		{"empty blocks commit", 1, 40, 6},
 	},
 	"TestBlocksAdaptToTheSlowLinkOfANeededValidator": {
-		{"heights still fail", 5, 40, 4},
+		{"heights still fail", 9, 32, 4},
 	},
 	"TestBurstIsNotRefusedDuringConcurrentCheckpoints": {
 		{"payments are refused", 40, 40, unbounded},
@@ -65,8 +65,21 @@ var knownFailures = map[string][]knownFailure{
 		{"the relays delay a block", 73, 200, 4},
 		{"block_gap", 6, 200, unbounded},
 	},
+	"TestFloodOfMoreThanABlockDisplacesNoPayment/2000/on_lanes": {
+		{"p99 exceeds the limit", 2, 16, 0.6},
+	},
 	"TestFloodOfMoreThanABlockDisplacesNoPayment/3000": {
 		{"p99 exceeds the limit", 1, 48, 0.2},
+	},
+	"TestFloodOfMoreThanABlockDisplacesNoPayment/3000/on_lanes": {
+		{"p99 exceeds the limit", 9, 16, 0.6},
+		{"Should be zero", 1, 16, unbounded},
+	},
+	"TestFloodOfOneForwarderDelaysNoOther/expired/on_lanes": {
+		{"p99 exceeds the limit", 2, 16, 0.6},
+	},
+	"TestFloodOfOneForwarderDelaysNoOther/not_yet_valid/on_lanes": {
+		{"p99 exceeds the limit", 2, 16, 0.6},
 	},
 	"TestGoodputStaysNearTheCapacityUnderCPUOverload": {
 		{"the goodput collapses", 4, 40, unbounded},

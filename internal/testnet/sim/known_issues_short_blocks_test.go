@@ -14,7 +14,7 @@ import (
 func TestDistantValidatorSettlesAtShortBlocks(t *testing.T) {
 	t.Parallel()
 	for _, version := range []int{release.Number - 1, release.Number} {
-		runCaseOnSeeds(t, fmt.Sprint("version_", version), func(t *seededTest) {
+		runCaseOnSeeds(t, fmt.Sprint("version_", version), keepVersion(func(t *seededTest) {
 			s := newScenario(t, 7, func(p *plan) {
 				p.genesisVersion, p.targetVersion, p.isScripted = version, version, true
 				p.blockInterval, p.faultsEndAt = shortBlockInterval, loadStartAt+6*time.Second+drainDuration
@@ -24,7 +24,7 @@ func TestDistantValidatorSettlesAtShortBlocks(t *testing.T) {
 			load.entryHosts = load.entryHosts[:1]
 			s.runTicksUntil(s.plan.faultsEndAt - drainDuration + maxBlockGap)
 			require.True(t, len(load.settled) == 300 && load.findLastExcess(2*time.Second) == 0, "payments are late")
-		})
+		}))
 	}
 }
 

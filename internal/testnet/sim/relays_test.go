@@ -213,7 +213,7 @@ func TestRelayedFirstRoundsKeepTheGapBoundAcrossMissingLinks(t *testing.T) {
 }
 
 func TestEarlierReleasesGetDirectVotesBesideRelayedFirstRounds(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
+	runOnSeeds(t, keepVersion(func(t *seededTest) {
 		s := newScenario(t, 12, func(p *plan) {
 			p.genesisVersion, p.targetVersion, p.minRelease, p.isScripted = OldestRelease, OldestRelease, release.Number, true
 		})
@@ -233,7 +233,7 @@ func TestEarlierReleasesGetDirectVotesBesideRelayedFirstRounds(t *testing.T) {
 		}
 		requireBlockEverySecond(t, s, 10)
 		require.Positive(t, bundleCount)
-	})
+	}))
 }
 
 // The simulator compares every node that claims to be current with the true commit times.

@@ -22,7 +22,7 @@ var (
 	firstSeedFlag = flag.Uint64("first-seed", 0, "first seed of each scenario")
 	seedCountFlag = flag.Uint64("seed-count", 4, "number of seeds of each scenario; the number of random schedules grows with it")
 	isReplay      = flag.Bool("replay", false, "run only -first-seed, and fail on a known failure too")
-	forcesLanes   = flag.Bool("lanes", false, "run each scenario at the latest protocol version, or through its activation")
+	forcesLanes   = flag.Bool("lanes", false, "run all seeds of each scenario at the latest protocol version, or through its activation")
 	isTraced      = flag.Bool("trace-scenario", false, "print the trace and messages of each scenario")
 )
 
@@ -116,6 +116,10 @@ type seededTest struct {
 	simulations []*simulation
 	// usesSegments limits the simulations to lastSegmentVersion.
 	usesSegments bool
+	// keepsVersion exempts them from forcesLanes.
+	keepsVersion bool
+	// forcesLanes raises them to the latest version instead. hasEarlierVersion means that this would change a plan.
+	forcesLanes, hasEarlierVersion bool
 }
 
 // requireLess is require.Less, and subjects a known failure to its maxMiss.
@@ -168,7 +172,10 @@ func (t *seededTest) newSimulation(seed uint64, plan plan) *simulation {
 	if t.usesSegments {
 		plan.genesisVersion, plan.targetVersion = min(plan.genesisVersion, lastSegmentVersion), min(plan.targetVersion, lastSegmentVersion)
 		plan.minRelease = release.Number
-	} else if *forcesLanes {
+	} else if plan.targetVersion < release.Number && !t.keepsVersion {
+		t.hasEarlierVersion = true
+	}
+	if t.forcesLanes && t.hasEarlierVersion {
 		if plan.minRelease >= plan.targetVersion {
 			plan.minRelease = release.Number // No host restarts for an upgrade.
 		}
@@ -218,26 +225,60 @@ func useSegments(scenario func(*seededTest)) func(*seededTest) {
 	}
 }
 
+// keepVersion returns a scenario that has no meaning on lanes, because it tests segments or the rules of its version.
+func keepVersion(scenario func(*seededTest)) func(*seededTest) {
+	return func(t *seededTest) {
+		t.keepsVersion = true
+		scenario(t)
+	}
+}
+
+// lanesCaseName is the subtest that repeats a scenario of an earlier protocol version at the latest one.
+const lanesCaseName = "on_lanes"
+
 // runOnSeeds runs scenario on consecutive seeds, in parallel. Every assertion must hold on
 // every seed, except those in knownFailures, whose share of failing seeds must not change much.
+// A scenario of an earlier protocol version then runs on half as many seeds at the latest one.
 func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
 	}
 	t.Parallel()
+	seeds := seedRunner{name: t.Name(), scenario: scenario, forcesLanes: *forcesLanes}
 	if *isReplay {
-		runSeedRange(t, *firstSeedFlag, 1, nil, nil, scenario)
+		seeds.runRange(t, *firstSeedFlag, 1, nil, nil)
 		return
 	}
-	known := knownFailures[t.Name()]
+	if seeds.forcesLanes {
+		seeds.judgeSeeds(t, *seedCountFlag)
+	} else if seeds.judgeSeeds(t, *seedCountFlag); seeds.hasEarlierVersion {
+		seeds.forcesLanes = true
+		t.Run(lanesCaseName, func(t *testing.T) { seeds.judgeSeeds(t, (*seedCountFlag+1)/2) })
+	}
+}
+
+// seedRunner runs the scenario of the test name. Its other fields are those of seededTest.
+type seedRunner struct {
+	name                           string
+	scenario                       func(*seededTest)
+	forcesLanes, hasEarlierVersion bool
+}
+
+// judgeSeeds runs at least minSeedCount seeds.
+func (r *seedRunner) judgeSeeds(t *testing.T, minSeedCount uint64) {
+	t.Helper()
+	known := knownFailures[r.name]
+	if onLanes, exists := knownFailures[r.name+"/"+lanesCaseName]; r.forcesLanes && exists {
+		known = onLanes
+	}
 	missesBySeed, verdicts := make([]map[uint64]float64, len(known)), make([]shareVerdict, len(known))
 	for index := range known {
 		missesBySeed[index] = map[uint64]float64{}
 	}
 	var seedCount uint64
-	for count := *seedCountFlag; !t.Failed() && (seedCount == 0 || slices.Contains(verdicts, shareUndecided)); count = addedSeedCount {
-		runSeedRange(t, *firstSeedFlag+seedCount, count, known, missesBySeed, scenario)
+	for count := minSeedCount; !t.Failed() && (seedCount == 0 || slices.Contains(verdicts, shareUndecided)); count = addedSeedCount {
+		r.runRange(t, *firstSeedFlag+seedCount, count, known, missesBySeed)
 		seedCount += count
 		for index, failure := range known {
 			verdicts[index] = failure.judgeShare(len(missesBySeed[index]), int(seedCount))
@@ -257,23 +298,23 @@ func runOnSeeds(t *testing.T, scenario func(*seededTest)) {
 	}
 }
 
-// runSeedRange adds each occurrence of known to missesBySeed, which is indexed like known.
-func runSeedRange(t *testing.T, firstSeed, seedCount uint64, known []knownFailure, missesBySeed []map[uint64]float64, scenario func(*seededTest)) {
+// runRange adds each occurrence of known to missesBySeed, which is indexed like known.
+func (r *seedRunner) runRange(t *testing.T, firstSeed, seedCount uint64, known []knownFailure, missesBySeed []map[uint64]float64) {
 	t.Helper()
 	var mutex sync.Mutex
-	name := t.Name()
 	t.Run(fmt.Sprint("from_", firstSeed), func(t *testing.T) {
 		for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 			t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 				t.Parallel()
 				run := &seededTest{
-					T: t, seed: seed, known: known, misses: map[int]float64{},
-					replayCommand: fmt.Sprintf("go test ./internal/testnet/sim -run '^%s$' -replay -first-seed %d -trace-scenario", name, seed),
+					T: t, seed: seed, known: known, misses: map[int]float64{}, forcesLanes: r.forcesLanes,
+					replayCommand: fmt.Sprintf("go test ./internal/testnet/sim -run '^%s$' -replay -first-seed %d -lanes=%t -trace-scenario", r.name, seed, r.forcesLanes),
 				}
 				defer run.finishRun()
-				scenario(run)
+				r.scenario(run)
 				mutex.Lock()
 				defer mutex.Unlock()
+				r.hasEarlierVersion = r.hasEarlierVersion || run.hasEarlierVersion
 				for index, miss := range run.misses {
 					missesBySeed[index][seed] = miss
 				}

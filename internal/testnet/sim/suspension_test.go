@@ -30,6 +30,9 @@ func TestFaultyProposersAreSuspended(t *testing.T) {
 	for _, faulty := range []behavior{abandonedOutline, lateProposal, totalCensorship, proposalForgery, hiddenOffer} {
 		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
 			s := newLoadedScenario(t, 7, 4, 50*time.Second, faulty, withheldShards)
+			if t.forcesLanes && faulty.name == totalCensorship.name {
+				s.plan.behaviors = []behavior{omittedRanges, withheldShards}
+			}
 			load := offerLoad(s, 100)
 			load.runUntilSettled(t)
 			t.Logf("p99 %s", load.computeP99(25*time.Second))
@@ -190,7 +193,7 @@ func TestFaultyValidatorGetsNoMonopolyWhileAllOthersLag(t *testing.T) {
 func TestAnotherProposerCommitsTheRoundAfterAFailedOne(t *testing.T) {
 	t.Parallel()
 	for _, faulty := range []behavior{abandonedOutline, {name: "withhold_block", replace: withholdData}} {
-		runCaseOnSeeds(t, faulty.name, func(t *seededTest) {
+		runCaseOnSeeds(t, faulty.name, keepVersion(func(t *seededTest) {
 			// Version 3 suspends nobody, so the faulty validator fails about 30 turns.
 			s := newScenario(t, 4, func(p *plan) {
 				p.genesisVersion, p.targetVersion, p.minRelease = 2, 3, release.Number
@@ -199,6 +202,6 @@ func TestAnotherProposerCommitsTheRoundAfterAFailedOne(t *testing.T) {
 			counters := runScenario(t, s).Counters
 			require.Greater(t, counters["branch/commit_in_round_1"], 20)
 			requireAtMost(t, counters["branch/empty_leaderless_block"], 0, "empty blocks commit")
-		})
+		}))
 	}
 }

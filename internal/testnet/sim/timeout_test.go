@@ -98,16 +98,16 @@ func TestProposerFailureAfterSlowHeightsKeepsTheBound(t *testing.T) {
 		runCaseOnSeeds(t, name, func(t *seededTest) {
 			s := newSlowScenario(t, latency, recoveryAt)
 			var stopped *host
-			// The proposal arrives, and its segments never do.
+			// The proposal arrives, and its segments or batches never do.
 			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
 				if s.now < recoveryAt || stopped != nil {
 					return false
 				}
-				if proposal, isProposal := message.(wire.Proposal); isProposal && s.now > recoveryAt+latency && len(proposal.Segments) > 0 {
+				if proposal, isProposal := message.(wire.Proposal); isProposal && s.now > recoveryAt+latency && len(proposal.Segments)+len(proposal.Ranges) > 0 {
 					stopped = source
 					s.scheduleAfter(10*time.Millisecond, func() { stopProposer(s, source) })
 				}
-				return getPlainKind(message) == wire.KindShard
+				return getPlainKind(message) == wire.KindShard || getPlainKind(message) == wire.KindBatch
 			}
 			runScenario(t, s)
 			require.NotNil(t, stopped)
