@@ -86,9 +86,11 @@ One run each, with the reference round trips and an MTU of 1,500.
 |---|---|---|
 | 25 validators at 100 Mbit/s upgrade from 5 to 6: p99 at 3,000 tx/s, and in bursts of 10,000 during the upgrade and under version 6 | | 1.46; 1.76; 1.39 s, with no refusal or failed round |
 | 13 validators at version 5 and 50 Mbit/s, 25,000 tx/s offered: goodput; longest gap | 5,721; 8.0 s | **4,457**; 4.9 s |
-ROWS
+| 8 of 25 misuse their turns, and at version 6 also lanes and relays: p99 at 3,000 tx/s in the first minute, and afterwards | 5.64; 1.41 s | 2.48; 1.52 s |
+| 8 of 25 are down, one needs 300 ms for each fsync and one has half a core: p99 | 2.42 s | 2.01 s |
+| Asia is cut from Europe: p99 | 1.46 s | 1.47 s |
 
-Both overloads left accepted payments without an answer. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. That difference is not explained.
+The last three rows refused nothing, and the checker found no violation. Release 5.1 ran beside the simulator's suite, which had other cores. Both overloads left accepted payments without an answer. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. That difference is not explained.
 
 ## What remains
 
