@@ -1,5 +1,7 @@
 # Lanes, collectors and the measured deadline on 150 machines
 
+[A third fleet](#the-third-fleet) ran the changes that the first two caused.
+
 ## The questions
 
 One machine holds 25 validators under load, or 60 nearly idle. That leaves open what only 150 processes with their own cores and links can show:
@@ -95,3 +97,43 @@ With short blocks, a height is within 17% of its limit, and three quarters of it
 - We expected lanes to be at least as fast as segments on fast links, since they send half the bytes. No run on one machine had compared the two at high rates before the switch.
 - Fleet A suggested that short blocks meet 0.6 s. Machines that lose 0.2 core miss it, with the same code.
 - `bytes on the wire` is 3.5 times the bytes to peers here, and under 2.5 times on one machine. It probably counts the tunnel's interface as well, so this page omits it.
+
+## The third fleet
+
+Commit 488fb8b7 has [overlapping heights](overlap.md), the changes for [capacity](lane-capacity.md) and those for [faults](lanes-under-faults.md). The question was whether their gains in the simulator and on one machine hold on 150. The method is as above, with 10 million accounts. These machines **lack AVX-512**, and lost a median of 0.03 to 0.08 core to other tenants, and 0.8 at worst. So only release 5.1 on the same machines is a control; fleet B is not. The checker found no violation in the three runs, with 14 million receipts.
+
+| p99 in seconds | Version 6 | Release 5.1 |
+|---|---|---|
+| 1 s blocks, 10,000 tx/s | 1.35 and 1.43 | 1.50 |
+| 35,000 | 1.48 | 1.63 |
+| 45,000 | **3.1**; 0.4% refused; one failed round | 13.8 |
+| 55,000: tx/s; accepted p99 | 45,600; 3.6; one failed round | 33,400; 24.5; two failed rounds |
+| 80,000: tx/s; worst 10 s; accepted p99 | 51,400; 96%; 4.7 | Not run |
+| 150,000 | 51,100; 94%; 3.9. The p99 was below 2 s again after 1 s | Not run |
+| 10,000 tx/s at 50 Mbit/s | 1.67 | Not run |
+| Overload at 50 Mbit/s: tx/s; accepted p99 | 15,900; 4.0 | Not run |
+| 100 ms blocks, 3,000 and 10,000 tx/s | 0.53; 0.56 | Not run |
+
+| A third fails at 10,000 tx/s: slowest receipt in seconds | 100 ms | 1 s |
+|---|---|---|
+| Paused | **3.0** | 2.7 |
+| Killed | **2.2** | 2.7 |
+
+No payment was refused in the end, although nodes refused up to 31 submissions a second, which the clients repeated. From launch to first vote, those killed took a median of 9.2 s, and up to 14.7 s.
+
+| | Limit | 100 ms, 3,000 | 1 s, 10,000 | 1 s, 35,000 | 1 s, 150,000 | 50 Mbit/s, overload |
+|---|---|---|---|---|---|---|
+| Receipt: p50; p99 | 286; 428, or 737; 1,274 with 1 s | 372; 527 | 829; 1,347 | 941; 1,477 | 1,960; 3,873 | 2,211; 4,044 |
+| Proposal: half, 90%, last | 45, 100, 100 | 41, 83, 94 | 83, 122, 150 | 128, 170, 186 | 260, 312, 30,980 | 294, 447, 25,329 |
+| Executed | 45, 100, 100 | 41, 84, 119 | 90, 136, 356 | 149, 205, 595 | 334, 680, 30,980 | 400, 630, 25,997 |
+| Commit certificate | 183, 230, 231 | 210, 228, 250 | 243, 262, 374 | 310, 331, 598 | 580, 718, 30,980 | 639, 697, 25,997 |
+| Committed | 183, 231, 231 | 214, 232, 276 | 257, 277, 426 | 345, 382, 670 | 665, 884, 30,980 | 671, 736, 25,997 |
+| Of a height: computing; transfer; disk | | 0%; 1%; 4% | 1%; 0%; 2% | 1%; 0%; 5% | 6%; 1%; 10% | 4%; 6%; 3% |
+| Waiting for the cutoff; the proposal; votes | | 2%; 18%; 76% | 75%; 9%; 14% | 65%; 15%; 15% | 33%; 31%; 20% | 33%; 29%; 25% |
+| All execution and checks, beside the waits | | 9% | 22% | 67% | 121% | 49% |
+| Cores of the node; of its machine | | 0.42; 0.66 | 0.46 | 0.91; 1.22 | 1.14; 1.50 | 0.66 |
+| Why the last were last | | The previous height, 65% | The proposal, 59% | Computing, 36% | Computing, 56% | Transfer, 49% |
+
+- **Short blocks.** Heights overlap, at 7.7 a second against 5.2 on fleet A, and the p99 is 1.23 times its limit. It equals fleet A's, which had faster machines and a tenth of the state; no serial run on these machines shows the overlap's gain alone.
+- **High rates.** Both releases hold 35,000 tx/s and neither holds 45,000, so the steps do not separate them. The machines use the same CPU time with both, and version 6 keeps its goodput where release 5.1 loses it. Under overload the median machine still has half a core idle.
+- **Under overload the slowest validator falls up to 31 s behind,** on fast links too. The others commit without it. It needed over 25 s at 10,000 tx/s to be current again.
