@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 const maxConcurrentDebtors = 64
@@ -21,6 +22,8 @@ type debtor struct {
 	transactions []*iso20022.Transaction
 	balances     map[protocol.AssetID]*client.Balance
 	markers      markerStates
+	// openAliasKeys are the alias keys that restoreUnscopedIDs requires to be canceled.
+	openAliasKeys []protocol.IdempotencyKey
 	// isUnfunded means that selectDue has withheld transactions for their balance.
 	isUnfunded bool
 }
@@ -47,6 +50,11 @@ func (e *execution) payInitiation(ctx context.Context) {
 			}
 			if err == nil && len(due) > 0 && !e.IsDryRun {
 				err = e.writeMarkers(ctx, d.markers, due)
+			}
+			if err == nil && len(d.openAliasKeys) > 0 && !e.IsDryRun && !d.markers.scope.hasOtherValue {
+				if err = e.cancelKeys(ctx, d.transactions[0], d.openAliasKeys); err != nil {
+					due = d.transactions
+				}
 			}
 			if err != nil {
 				setOutcomes(due, newReadFailureOutcome(err))
@@ -128,6 +136,8 @@ func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.T
 
 // restoreUnscopedIDs gives their UnscopedID to the transactions that a request without a scope has paid, or may still pay.
 // A sender chooses a scope after such a request has paid some transactions, and rejected the others as possible repetitions.
+// The scoped ID then stays open, so a canceled alias key records the restoration. An edited copy in that scope
+// thus also gets its UnscopedID, and conflicts instead of paying again.
 func (e *execution) restoreUnscopedIDs(ctx context.Context, d *debtor) error {
 	// A set of repeated identities has the scope of its first transaction.
 	var firsts, unscoped []*iso20022.Transaction
@@ -147,9 +157,27 @@ func (e *execution) restoreUnscopedIDs(ctx context.Context, d *debtor) error {
 	if err != nil {
 		return err
 	}
-	isRestored := map[*iso20022.Transaction]bool{}
+	isRestored, hasAlias := map[*iso20022.Transaction]bool{}, map[*iso20022.Transaction]bool{}
+	for batch := range slices.Chunk(unscoped, maxStatusBatch) {
+		keys := make([]protocol.IdempotencyKey, len(batch))
+		for index, candidate := range batch {
+			keys[index] = originals[candidate].DeriveAliasKey()
+		}
+		statuses, err := e.ledger.GetKeyStatuses(ctx, d.address, keys)
+		if err != nil {
+			return err
+		}
+		e.recordAnswer()
+		for index, status := range statuses {
+			hasAlias[batch[index]] = status.Status != keyed.StatusOpen
+		}
+	}
 	err = e.visitStatuses(ctx, d.address, unscoped, func(candidate *iso20022.Transaction, status client.PaymentStatus) {
-		isRestored[originals[candidate]] = status == client.PaymentPaid || status == client.PaymentOpen && d.markers.isSentWithoutScope
+		first := originals[candidate]
+		isRestored[first] = hasAlias[candidate] || status == client.PaymentPaid || status == client.PaymentOpen && d.markers.isSentWithoutScope
+		if isRestored[first] && !hasAlias[candidate] {
+			d.openAliasKeys = append(d.openAliasKeys, first.DeriveAliasKey())
+		}
 	})
 	for _, transaction := range d.transactions {
 		if isRestored[cmp.Or(transaction.First, transaction)] {

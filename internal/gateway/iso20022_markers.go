@@ -109,21 +109,7 @@ func (e *execution) writeMarkers(ctx context.Context, before markerStates, due [
 	if len(keys) == 0 {
 		return nil
 	}
-	account, asset := due[0].Payer.Address, e.assets[due[0].Currency].ID
-	cancels, cancelContext := errgroup.WithContext(ctx)
-	cancels.SetLimit(maxConcurrentCancels)
-	for _, key := range keys {
-		cancels.Go(func() error {
-			ctx, cancel := context.WithTimeout(cancelContext, e.config.RequestTimeout)
-			defer cancel()
-			_, err := e.ledger.CancelKeyFor(ctx, account, keyed.Cancel{Key: key, Asset: asset}, e.config.Accounts[account]...)
-			if err == nil {
-				e.recordAnswer()
-			}
-			return err
-		})
-	}
-	if err := cancels.Wait(); err != nil {
+	if err := e.cancelKeys(ctx, due[0], keys); err != nil {
 		return err
 	}
 	after, err := e.readMarkers(ctx, due)
@@ -138,4 +124,23 @@ func (e *execution) writeMarkers(ctx context.Context, before markerStates, due [
 		}
 	}
 	return nil
+}
+
+// cancelKeys cancels keys of transaction's payer.
+func (e *execution) cancelKeys(ctx context.Context, transaction *iso20022.Transaction, keys []protocol.IdempotencyKey) error {
+	account, asset := transaction.Payer.Address, e.assets[transaction.Currency].ID
+	cancels, cancelContext := errgroup.WithContext(ctx)
+	cancels.SetLimit(maxConcurrentCancels)
+	for _, key := range keys {
+		cancels.Go(func() error {
+			ctx, cancel := context.WithTimeout(cancelContext, e.config.RequestTimeout)
+			defer cancel()
+			_, err := e.ledger.CancelKeyFor(ctx, account, keyed.Cancel{Key: key, Asset: asset}, e.config.Accounts[account]...)
+			if err == nil {
+				e.recordAnswer()
+			}
+			return err
+		})
+	}
+	return cancels.Wait()
 }

@@ -39,3 +39,9 @@ func (m *Message) DeriveContentKey() protocol.IdempotencyKey {
 	hash := hashFields("content", string(m.contentDigest[:]))
 	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
 }
+
+// DeriveAliasKey returns the key whose cancel records that t.UnscopedID replaces the scoped t.PaymentID.
+func (t *Transaction) DeriveAliasKey() protocol.IdempotencyKey {
+	hash := hashFields("alias", t.PaymentID)
+	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
+}

@@ -24,6 +24,7 @@ func TestISO20022ChangedMessages(t *testing.T) {
 	p.runWithBanks("debtors", 14, checkChangedDebtors)
 	p.runWithBanks("partly funded file", 16, checkPartlyFundedFile)
 	p.runWithBanks("status of another message", 18, checkStatusOfAnotherMessage)
+	p.runWithBanks("edit within a scope", 20, checkEditWithinScope)
 }
 
 func formatSalaries(messageID, date string, endToEndIDs ...string) string {
@@ -49,6 +50,20 @@ func checkChangedScopes(t *testing.T, banks *bankPair) {
 	payer.requireStatuses("outgoing?id_scope=March", march, "RJCT DU01", "RJCT DU01")
 	payer.requireStatuses("outgoing?id_scope=2025-03", march, "ACSC", "ACSC")
 	banks.requireReceived(70_00)
+}
+
+// checkEditWithinScope changes the date of a transaction that a request with the same scope has reported as paid under its unscoped ID.
+func checkEditWithinScope(_ *testing.T, banks *bankPair) {
+	payer := banks.startGateway("payer", "")
+	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-01-31", "E-1"), "ACSC")
+	february := formatSalaries("M-2", "2025-02-28", "E-1", "E-2")
+	payer.requireStatuses("outgoing", february, "RJCT AM05", "ACSC")
+	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC", "ACSC")
+	payer.requireStatuses("outgoing?id_scope=2025-02", formatSalaries("M-3", "2025-02-27", "E-1", "E-2"), "RJCT AM05", "RJCT AM05")
+	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC", "ACSC")
+	banks.requireReceived(30_00)
+	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-4", "2025-03-31", "E-1", "E-2"), "ACSC", "ACSC")
+	banks.requireReceived(50_00)
 }
 
 func checkConcurrentEdits(t *testing.T, banks *bankPair) {
