@@ -303,6 +303,9 @@ func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Addre
 		}
 	})
 	if err == nil {
+		err = e.checkUnscopedIDs(ctx, account, defective)
+	}
+	if err == nil {
 		return
 	}
 	// With a node token that excludes the account, no copy of this gateway can have paid from it.
@@ -312,6 +315,28 @@ func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Addre
 			transaction.Outcome = newRejectedOutcome(transaction.Defect)
 		}
 	}
+}
+
+// checkUnscopedIDs withdraws the rejection of those of defective that may have been paid under their UnscopedID.
+func (e *execution) checkUnscopedIDs(ctx context.Context, account protocol.Address, defective []*iso20022.Transaction) error {
+	var unscoped []*iso20022.Transaction
+	originals := map[*iso20022.Transaction]*iso20022.Transaction{}
+	for _, transaction := range defective {
+		if transaction.UnscopedID != "" && transaction.Outcome.Status == iso20022.StatusRejected {
+			candidate := *transaction
+			candidate.PaymentID, originals[&candidate] = transaction.UnscopedID, transaction
+			unscoped = append(unscoped, &candidate)
+		}
+	}
+	return e.visitStatuses(ctx, account, unscoped, func(candidate *iso20022.Transaction, status client.PaymentStatus) {
+		switch _, isComparable := e.buildTransfer(candidate); {
+		case status == client.PaymentOpen, status == client.PaymentCanceled, status == client.PaymentConflict && isComparable:
+		case status == client.PaymentPaid && isComparable:
+			originals[candidate].Outcome = paidEarlierOutcome
+		default:
+			originals[candidate].Outcome = newUsedIDOutcome(candidate.Defect)
+		}
+	})
 }
 
 // buildTransfer returns the transfer of a pain.001 transaction, if its payee and its amount are valid.

@@ -25,6 +25,7 @@ func TestISO20022ChangedMessages(t *testing.T) {
 	p.runWithBanks("partly funded file", 16, checkPartlyFundedFile)
 	p.runWithBanks("status of another message", 18, checkStatusOfAnotherMessage)
 	p.runWithBanks("edit within a scope", 20, checkEditWithinScope)
+	p.runWithBanks("defect within a scope", 22, checkDefectWithinScope)
 }
 
 func formatSalaries(messageID, date string, endToEndIDs ...string) string {
@@ -64,6 +65,16 @@ func checkEditWithinScope(_ *testing.T, banks *bankPair) {
 	banks.requireReceived(30_00)
 	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-4", "2025-03-31", "E-1", "E-2"), "ACSC", "ACSC")
 	banks.requireReceived(50_00)
+}
+
+func checkDefectWithinScope(_ *testing.T, banks *bankPair) {
+	const laterIBAN = "NL00BANK0000000001"
+	file, stale := isotest.FormatPayments("M-1", isotest.Payment{EndToEndID: "A", CreditorIBAN: laterIBAN}), banks.startGateway("payer", "")
+	stale.requireStatuses("outgoing?id_scope=2025-02", file, "RJCT AC03")
+	banks.writeFile("csv", fmt.Sprintf("%s%s;%s\r\n", banks.readFile("csv"), laterIBAN, banks.payeeAddress))
+	banks.startGateway("payer", "").requireStatuses("outgoing", file, "ACSC")
+	stale.requireStatuses("outgoing?id_scope=2025-02", file, "PDNG AC03")
+	banks.requireReceived(10_00)
 }
 
 func checkConcurrentEdits(t *testing.T, banks *bankPair) {
