@@ -42,20 +42,7 @@ func (e *execution) payInitiation(ctx context.Context) {
 	preparations.SetLimit(maxConcurrentDebtors)
 	for _, d := range debtors {
 		preparations.Go(func() error {
-			due, err := e.selectDue(ctx, d)
-			if err == nil && d.isUnfunded {
-				if due, err = d.transactions, e.catchUp(ctx); err == nil {
-					due, err = e.selectDue(ctx, d)
-				}
-			}
-			if err == nil && len(due) > 0 && !e.IsDryRun {
-				err = e.writeMarkers(ctx, d.markers, due)
-			}
-			if err == nil && len(d.openAliasKeys) > 0 && !e.IsDryRun && !d.markers.scope.hasOtherValue {
-				if err = e.cancelKeys(ctx, d.transactions[0], d.openAliasKeys); err != nil {
-					due = d.transactions
-				}
-			}
+			due, err := e.prepareDebtor(ctx, d)
 			if err != nil {
 				setOutcomes(due, newReadFailureOutcome(err))
 			}
@@ -76,6 +63,28 @@ func (e *execution) payInitiation(ctx context.Context) {
 	}
 	e.runTransactions(ctx, firsts, e.payTransaction)
 	e.runTransactions(ctx, slices.DeleteFunc(repetitions, inheritFailure), e.payTransaction)
+}
+
+// prepareDebtor is selectDue, followed by the cancels that must precede the payments of d.
+func (e *execution) prepareDebtor(ctx context.Context, d *debtor) ([]*iso20022.Transaction, error) {
+	due, err := e.selectDue(ctx, d)
+	if err == nil && d.isUnfunded {
+		if due, err = d.transactions, e.catchUp(ctx); err == nil {
+			due, err = e.selectDue(ctx, d)
+		}
+	}
+	if err != nil || e.IsDryRun {
+		return due, err
+	}
+	if len(due) > 0 {
+		err = e.writeMarkers(ctx, d.markers, due)
+	}
+	if err == nil && len(d.openAliasKeys) > 0 && !d.markers.scope.hasOtherValue {
+		if err = e.cancelKeys(ctx, d.transactions[0], d.openAliasKeys); err != nil {
+			due = d.transactions
+		}
+	}
+	return due, err
 }
 
 func (e *execution) payTransaction(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error) {
