@@ -28,7 +28,10 @@ type markerState struct {
 // markerStates are those of one paying account for one pain.001.
 type markerStates struct {
 	// byDebtor has the markers of the MsgId.
-	byDebtor           map[string]markerState
+	byDebtor map[string]markerState
+	// unscopedByDebtor is empty without a scope. A message with one also sets these markers, unless an
+	// earlier period has. An edited copy that omits the scope has other payment IDs, so only they stop it.
+	unscopedByDebtor   map[string]markerState
 	scope              markerState
 	isSentWithoutScope bool
 }
@@ -50,6 +53,11 @@ func (e *execution) readMarkers(ctx context.Context, transactions []*iso20022.Tr
 	markers := []iso20022.Marker{e.message.DeriveScopeMarker()}
 	for _, debtor := range debtors {
 		markers = append(markers, e.message.DeriveIDMarker(debtor))
+	}
+	if e.message.Scope != "" {
+		for _, debtor := range debtors {
+			markers = append(markers, e.message.DeriveUnscopedIDMarker(debtor))
+		}
 	}
 	var states []markerState
 	for batch := range slices.Chunk(markers, maxMarkerBatch) {
@@ -75,9 +83,14 @@ func (e *execution) readMarkers(ctx context.Context, transactions []*iso20022.Tr
 	}
 	states[0].hasOtherValue = states[0].hasOtherValue || e.message.Scope == "" && states[0].hasKeys
 	content, err := e.ledger.GetKeyStatus(ctx, account, e.message.DeriveContentKey())
-	result := markerStates{byDebtor: map[string]markerState{}, scope: states[0], isSentWithoutScope: content.Status != keyed.StatusOpen}
+	result := markerStates{
+		byDebtor: map[string]markerState{}, unscopedByDebtor: map[string]markerState{}, scope: states[0], isSentWithoutScope: content.Status != keyed.StatusOpen,
+	}
 	for index, debtor := range debtors {
 		result.byDebtor[debtor] = states[index+1]
+	}
+	for index, state := range states[1+len(debtors):] {
+		result.unscopedByDebtor[debtors[index]] = state
 	}
 	return result, err
 }
@@ -105,6 +118,9 @@ func (e *execution) writeMarkers(ctx context.Context, before markerStates, due [
 	}
 	for _, debtor := range listDebtors(due) {
 		keys = append(keys, before.byDebtor[debtor].openKeys...)
+		if unscoped := before.unscopedByDebtor[debtor]; !unscoped.hasOtherValue {
+			keys = append(keys, unscoped.openKeys...)
+		}
 	}
 	if len(keys) == 0 {
 		return nil

@@ -25,8 +25,13 @@ func newMarker(name, value protocol.Hash) (marker Marker) {
 
 // DeriveIDMarker returns the marker that binds m.ID to m's transactions. The customers of one bank
 // may share its account and choose their MsgIds independently, so each Transaction.Debtor has its own.
-func (m *Message) DeriveIDMarker(debtor string) Marker {
-	return newMarker(hashFields("MsgId", m.Scope, debtor, m.ID), m.contentDigest)
+func (m *Message) DeriveIDMarker(debtor string) Marker { return m.deriveIDMarkerIn(m.Scope, debtor) }
+
+// DeriveUnscopedIDMarker returns the ID marker that m would have without its scope.
+func (m *Message) DeriveUnscopedIDMarker(debtor string) Marker { return m.deriveIDMarkerIn("", debtor) }
+
+func (m *Message) deriveIDMarkerIn(scope, debtor string) Marker {
+	return newMarker(hashFields("MsgId", scope, debtor, m.ID), m.contentDigest)
 }
 
 // DeriveScopeMarker returns the marker that binds m's transactions to m.Scope. A message without a scope only reads it.

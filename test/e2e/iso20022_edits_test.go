@@ -26,6 +26,7 @@ func TestISO20022ChangedMessages(t *testing.T) {
 	p.runWithBanks("status of another message", 18, checkStatusOfAnotherMessage)
 	p.runWithBanks("edit within a scope", 20, checkEditWithinScope)
 	p.runWithBanks("defect within a scope", 22, checkDefectWithinScope)
+	p.runWithBanks("edit without its scope", 24, checkEditWithoutScope)
 }
 
 func formatSalaries(messageID, date string, endToEndIDs ...string) string {
@@ -65,6 +66,17 @@ func checkEditWithinScope(_ *testing.T, banks *bankPair) {
 	banks.requireReceived(30_00)
 	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-4", "2025-03-31", "E-1", "E-2"), "ACSC", "ACSC")
 	banks.requireReceived(50_00)
+}
+
+func checkEditWithoutScope(_ *testing.T, banks *bankPair) {
+	payer := banks.startGateway("payer", "")
+	february := formatSalaries("M-1", "2025-02-28", "E-1")
+	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC")
+	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-02-28", "E-1", "E-2"), "RJCT DU01", "RJCT DU01")
+	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC")
+	banks.requireReceived(10_00)
+	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-1", "2025-03-31", "E-1"), "ACSC")
+	banks.requireReceived(20_00)
 }
 
 func checkDefectWithinScope(_ *testing.T, banks *bankPair) {
