@@ -16,6 +16,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [transfer-cost](transfer-cost.md): the roofline with and without AVX-512, floating point in the signature kernels, and why payment records keep their layout.
 - [lane-capacity](lane-capacity.md): why lanes refused payments with idle cores, their rate beside release 5.1, and what limits it.
 - [lanes-on-the-fleet](lanes-on-the-fleet.md): the data plane and short blocks of version 6 on 150 machines.
+- [release-6-fleet](release-6-fleet.md): the main job and the limits of release 6 at full size, beside release 5.
 - [rejoin-at-short-blocks](rejoin-at-short-blocks.md): why a third of the set queued at one peer for each block, and what a trailing validator fetches.
 - [measured-deadline](measured-deadline.md): one timeout and a quorum of complaints, the standby proposer, the leaderless round and idle pacing.
 - [faulty-preferred-region](faulty-preferred-region.md): censorship and a stretched timeout by the proposers of one region, and what bounds both.
