@@ -14,6 +14,9 @@ import (
 // The genesis of runConversion counts heights at this interval.
 const convertedIntervalMs = 400
 
+// This validator of that genesis has a quorum, has scheduled version 7, and leaves in the second block.
+const convertedValidator = 10
+
 var convertedProposalID = protocol.Hash{6}
 
 // prependVersion5 makes the genesis the block that confirms version 6, with every kind of value that counts heights.
@@ -21,12 +24,23 @@ var convertedProposalID = protocol.Hash{6}
 func (c *Chain) prependVersion5(t *testing.T) {
 	system, outsider := *c.System, derivePublicKey(7)
 	system.Parameters.BlockIntervalMs, system.Parameters.ActivationDelay = convertedIntervalMs, 4
+	ready := protocol.Validator{PublicKey: derivePublicKey(convertedValidator), Power: 100, Operator: "ready"}
+	validators, err := protocol.NewValidatorSet(append(system.Validators.Validators(), ready))
+	require.NoError(t, err)
+	system.Validators, system.NextValidators = validators, validators
+	system.Schedule = rules.Schedule{Target: protocol.VersionDigest{Version: 7}, Height: 1000}
+	system.Signals = map[protocol.PublicKey]*protocol.Signal{ready.PublicKey: {Counter: 1, Versions: []protocol.VersionDigest{system.Schedule.Target}}}
+	longest := system.Parameters
+	longest.BlockIntervalMs, longest.ActivationDelay = 1001, 1<<32
 	system.Proposals = []*protocol.Proposal{{
 		ID: convertedProposalID, Proposer: derivePublicKey(2), ExpiryMs: c.Header.TimeMs + 60_000, Approvals: []protocol.PublicKey{derivePublicKey(2)}, ApprovedPower: 1,
 		Actions: []protocol.Action{newUpdate(protocol.Parameters{ActivationDelay: 30}), newUpdate(protocol.Parameters{BlockIntervalMs: 5000})},
+	}, {
+		ID: protocol.Hash{7}, Proposer: derivePublicKey(1), ExpiryMs: c.Header.TimeMs + 60_000, Approvals: []protocol.PublicKey{derivePublicKey(1)}, ApprovedPower: 3,
+		Actions: []protocol.Action{newUpdate(protocol.Parameters{ActivationDelay: 1000}), protocol.SetParameters{Parameters: longest}},
 	}}
 	system.Proposers = &election.Record{
-		Suspensions: []election.Suspension{{Proposer: outsider, EndHeight: 4}, {Proposer: outsider, Level: 1, StartHeight: 2, EndHeight: 5}},
+		Suspensions: []election.Suspension{{Proposer: outsider, EndHeight: 4}, {Proposer: outsider, Level: 1, StartHeight: 2, EndHeight: 5}, {Proposer: outsider}},
 		Reports:     []election.Report{{ProposerReport: protocol.ProposerReport{Proposer: outsider}, Reporter: outsider}},
 	}
 	c.State, c.Vectors.GenesisState = c.State.ApplyWrites(system.ListEntries()), nil
@@ -34,8 +48,8 @@ func (c *Chain) prependVersion5(t *testing.T) {
 		c.Vectors.GenesisState = append(c.Vectors.GenesisState, rules.EntryVector{Key: entry.Key, Value: entry.Value})
 	}
 	c.Header.Version, c.Header.StateRoot = 5, c.State.ComputeRoot()
+	c.Header.ValidatorsHash, c.Header.NextValidatorsHash = validators.Hash(), validators.Hash()
 	c.Vectors.GenesisHeader = codec.Encode(c.Header)
-	var err error
 	c.System, err = rules.LoadSystem(c.Header.ComputeHash(), c.State)
 	require.NoError(t, err)
 }
@@ -45,11 +59,16 @@ func runConversion(s *scenario) {
 	s.commitBlock("the first block converts heights to block time")
 	require.EqualValues(s.t, ActivationDelay, s.System.Parameters.ActivationDelay)
 	require.Equal(s.t, newUpdate(protocol.Parameters{ActivationDelay: 150}), s.System.Proposals[0].Actions[0])
+	require.Equal(s.t, newUpdate(protocol.Parameters{ActivationDelay: 1001}), s.System.Proposals[1].Actions[0])
+	require.EqualValues(s.t, uint64(1<<32), s.System.Proposals[1].Actions[1].(protocol.SetParameters).ActivationDelay)
+	require.Equal(s.t, rules.Schedule{Target: protocol.VersionDigest{Version: 7}, TimeMs: genesisMs + 1000*convertedIntervalMs}, s.System.Schedule)
 	record := s.System.Proposers
+	require.Equal(s.t, genesisMs, record.Suspensions[2].EndMs)
 	require.Equal(s.t, []uint64{4, genesisMs + 4*convertedIntervalMs}, []uint64{record.Suspensions[0].EndHeight, record.Suspensions[0].EndMs})
 	require.Equal(s.t, []uint64{election.OpenEnd, genesisMs + 5*convertedIntervalMs}, []uint64{record.Suspensions[1].EndHeight, record.Suspensions[1].EndMs})
 	require.Equal(s.t, genesisMs+63*convertedIntervalMs, record.Reports[0].ExpiryMs)
 
+	s.addPropose(succeeded, convertedValidator, protocol.RemoveValidator{PublicKey: derivePublicKey(convertedValidator)})
 	s.enactAtGenesisPowers(newUpdate(protocol.Parameters{BlockIntervalMs: 1000}))
 	s.commitBlock("a new interval keeps the activation delay", setTime(genesisMs+5*convertedIntervalMs))
 	require.EqualValues(s.t, ActivationDelay, s.System.Parameters.ActivationDelay)

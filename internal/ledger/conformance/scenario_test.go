@@ -30,15 +30,18 @@ var scenarioParts = []scenarioPart{
 	{6, "conversion to block time", runConversion},
 	// These parts need the validators and the balances of the genesis.
 	{6, "regions", runRegions},
+	{6, "limits of regions", runRegionLimits},
 	{6, "closed proposals", runClosedProposals},
 	{6, "migration", runMigration},
 	{6, "payment records", runPaymentRecords},
 	{6, "recorded settlements", runRecordedSettlements},
+	{6, "limits of records", runRecordLimits},
 	{6, "delegate marks", runDelegateMarks},
 	{6, "holds", runHolds},
 	{6, "hold authority", runHoldAuthority},
 	{6, "restricted holds", runRestrictedHolds},
 	{6, "returns", runReturns},
+	{6, "limits of holds", runHoldLimits},
 	{6, "dated holds", runDatedHolds},
 	{6, "dated records", runDatedRecords},
 	{6, "invalid record operations", runInvalidRecordOperations},
@@ -77,6 +80,7 @@ var scenarioParts = []scenarioPart{
 	{4, "proposer reports", runProposerReports},
 	{6, "rescheduling", runTimedRescheduling},
 	{6, "proposer reports", runTimedProposerReports},
+	{6, "limits of suspensions", runSuspensionLimits},
 	{6, "low disk space", runLowSpaceSignals},
 }
 

@@ -216,6 +216,7 @@ func runRecordedSettlements(s *scenario) {
 
 	addEarlier(succeeded, payment.DeriveRelease4Key("by-4", exchange, ""))
 	s.addTransaction(succeeded, keyed.Cancel{Key: record.DeriveKey("swap")}, highKey)
+	s.addTransaction(succeeded, keyed.Cancel{Key: record.DeriveKey("dropped")}, highKey)
 	s.addTransaction(succeeded, record.Migrate{}, lowKey)
 	addExchange(protocol.ResultNotMigrated, record.Details{ID: "swap"})
 	s.addTransaction(succeeded, record.Migrate{PaidSeries: listSeries("listed")}, highKey)
