@@ -66,7 +66,7 @@ config_test='go test -count=1 ./internal/ledger/conformance -run TestConfigMatch
 wire_test='go test -count=1 ./internal/network/wire'
 
 check_guard fast "vector edited together with its hash" protocol/testdata/vectors/votes.json '1s/$/ /' \
-	"sha256sum internal/ledger/rules/v[1-5]/{vectors,config}.json protocol/testdata/vectors/* >internal/ledger/conformance/testdata/frozen.sha256 &&
+	"sha256sum internal/ledger/rules/v[1-6]/{vectors,config}.json protocol/testdata/vectors/* >internal/ledger/conformance/testdata/frozen.sha256 &&
 	$vectors_pass $releases_test TestReleasedVectors" 'edited or deleted'
 check_guard slow "API field renumbered" proto/nerova/v1/chain.proto 's/(string address) = 1;/\1 = 99;/' \
 	'make check-api' 'Previously present field "1"'

@@ -122,7 +122,7 @@ func TestRealNetworkDoesNotBeginWithAnUnfrozenVersion(t *testing.T) {
 	})
 }
 
-func TestDevnetOfThePreviousReleaseActivatesAnUnfrozenVersion(t *testing.T) {
+func TestDevnetOfThePreviousReleaseActivatesTheLatestVersion(t *testing.T) {
 	t.Parallel()
 	directory := prepareDirectory(t)
 	plan := newFastScenario(1, previousRelease)

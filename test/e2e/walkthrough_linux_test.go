@@ -29,7 +29,7 @@ const requireSuccess = "test $? = 0\n"
 // walkthroughSteps lists the pages whose sh blocks run, in order, each with the commands that follow it.
 var walkthroughSteps = []struct{ page, commands string }{
 	{"network-setup.md", `
-nerova-4 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
+nerova-5 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
 diff -r genesis second`},
 	{"followers.md", `
 wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"`},
@@ -46,15 +46,13 @@ require_output 'operator echo alone can halt' nerova governance approve --home b
 require_output 'Approved by: +echo \(10\)$' nerova governance withdraw --home bravo "$PROPOSAL"
 require_output 'Status: +closed' nerova governance withdraw --home echo "$PROPOSAL"`},
 	{"runbooks/upgrade.md#1.", `wait_for_output 'alpha +1 of 1' nerova upgrade status --home alpha`},
-	// Without .git, nerova-4 has the check of the working tree, which needs transactions.
-	{"runbooks/upgrade.md#2.", `
-for _ in 1 2 3 4; do nerova transfer --home charlie --key treasury.key --to "$TREASURY" --amount 0.01 --asset EUR; done &`},
+	{"runbooks/upgrade.md#2.", ""},
 	{"runbooks/rollback.md", `wait_for_output 'alpha +0 of 1' nerova upgrade status --home alpha`},
 	{"runbooks/restore.md#1.", ""},
 	{"runbooks/upgrade.md#3.", `
 test "$operator" = echo && nerova status --home echo --wait-for voting || exit 1
-wait_for_output 'Active version: +5' nerova upgrade status --home alpha
-require_failure 'requires protocol version 5' nerova-4 upgrade check --home alpha`},
+wait_for_output 'Active version: +6' nerova upgrade status --home alpha
+require_failure 'requires protocol version 6' nerova-5 upgrade check --home alpha`},
 	{"runbooks/key-rotation.md", ""},
 	{"runbooks/restore.md#2.", "rm -r bravo/data"},
 	{"runbooks/restore.md#3.", `

@@ -24,6 +24,7 @@ var frozenDigests = map[protocol.Version]string{
 	3: "c7957933c37084a7b3de280e6beb4f25b81ed3a3ac95062aacfccc344fbbd4dc",
 	4: "4e02b92d494277ef59e7a03470624fb2300b3473de06c2c0b43ef43d96945df6",
 	5: "f1ec953d4245d3cb96fbac81a4e2513e0ab83c220e2e67eeff8bae4f7896326c",
+	6: "58080f7ff1e3634f6118336eb90ce8ea21a986cfcdccb0ddf08abf380abed003",
 }
 
 func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {

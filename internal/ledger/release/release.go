@@ -19,7 +19,7 @@ import (
 var definitions = []rules.Definition{v1.Define(), v2.Define(), v3.Define(), v4.Define(), v5.Define(), v6.Define()}
 
 // LastFrozenVersion is the highest protocol version whose rules can no longer change. Only devnets execute a later one.
-const LastFrozenVersion = 5
+const LastFrozenVersion = 6
 
 // numberLimit is empty, except where scripts/build_releases.sh lacks the commit of a
 // pinned release and sets it at link time. Such a binary offers only the protocol

@@ -1,4 +1,4 @@
-// Package v5 defines protocol version 5. It is frozen when release 5 is cut.
+// Package v5 defines protocol version 5. It is frozen.
 package v5
 
 import (

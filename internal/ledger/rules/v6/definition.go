@@ -1,4 +1,4 @@
-// Package v6 defines protocol version 6. Its rules can change until it is frozen.
+// Package v6 defines protocol version 6. It is frozen.
 package v6
 
 import (
