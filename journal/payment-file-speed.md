@@ -42,7 +42,7 @@ The run now needs about 185 s of CPU time: 53 s in the command, of which signing
 
 `TestEveryOrderOfCommandsPaysAnIDOnce` pays each ID with two of the releases 4, 5.0, 5.1 and 6, before activation, before the migration and after it, also with a killed first client and with a corrected reference. It omits the orders in which the second client pays with a keyed format on an unmigrated account and cannot know of the first payment: release 4 after release 5.0 or after a killed client, and a correction in which release 4 takes part. Those remain known issues until the account migrates.
 
-The reproducer of double payments runs release 4 on a new network, where version 6 now fails its first payment with `result_19`. `TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation` and `TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled` run its cases on an upgraded one.
+A script that reproduced double payments runs release 4 on a new network, where version 6 now fails its first payment with `result_19`. `TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation` and `TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled` run its cases on an upgraded one.
 
 ## Numeric IDs
 

@@ -168,7 +168,7 @@ The record does not show whether `expired` came from two nodes, how long a refus
 
 ## The first fleet audit of release 4
 
-A model that had written none of the code audited commit 3569905, with releases 2 and 3 at f6bfa20 and 64012a3. The main job kept its latency and no answer was wrong. One run broke the 5 s bound, and T5, T7 and one case of T14 missed their targets.
+A model that had written none of the code audited commit 3569905, with releases 2 and 3 at f6bfa20 and 64012a3. The main job kept its latency and no answer was wrong. One run broke the 5 s bound, and the loss of a third of the validators, the CPU use and one case of missing links missed their targets.
 
 The fleet had 150 AMD EPYC virtual machines of 2 cores and five client machines of 8, in the five reference regions. Their speeds differ by up to a factor of two, and their tunnels use their own cores. Each run was made once, with the [fleet command](../docs/devnet.md#fleets) and `--accounts 10000000`.
 
@@ -198,7 +198,7 @@ The script first reported 14 wrong results. It expected a second cancel to fail,
 
 ### The main job
 
-T1 was 1.41 s, with 1.42 and 1.45 s in the bursts and no failed round. Release 4 costs more CPU, as two windows of 28 s at 3,000 tx/s after the restarts show. Figures other than the p99 are medians over the machines.
+The main job's p99 was 1.41 s, with 1.42 and 1.45 s in the bursts and no failed round. Release 4 costs more CPU, as two windows of 28 s at 3,000 tx/s after the restarts show. Figures other than the p99 are medians over the machines.
 
 | | Release 3 | Release 4 |
 |---|---|---|
@@ -213,14 +213,14 @@ The whole last phase, restarts included, took 0.66 core. By their interval, fres
 
 | Fault | tx/s | Longest block gap | Result |
 |---|---|---|---|
-| 50 paused for 20 s (T6) | 3,000 | 22.0 s | The p99 was below 2 s again 4 s after their return. No `overloaded`, but 1,375 lines ended as `unavailable`. |
-| 49 killed for 13 s (T5) | 10,000 | 2.4 s | Slowest receipt 2.8 s, and 5.9 s at their return |
+| 50 paused for 20 s | 3,000 | 22.0 s | The p99 was below 2 s again 4 s after their return. No `overloaded`, but 1,375 lines ended as `unavailable`. |
+| 49 killed for 13 s | 10,000 | 2.4 s | Slowest receipt 2.8 s, and 5.9 s at their return |
 | 49 paused, 22 s after that return | 10,000 | **7.0 s** | Slowest receipt **21.6 s** |
 | 49 cut off | 10,000 | 4.8 s | Slowest receipt **14.1 s** |
 | 20 disks restored and two wiped | 3,000 | Under 1.6 s | p99 1.43 s. They voted after 26 s at the earliest, and five not within 43 s. |
 | Power loss on all | 3,000 | 10.1 s | A block 6.0 s after the 101st process started, and 0.8 s after a quorum reported `voting` |
-| Asia cut from both European regions (T14) | 3,000 | Under 1.6 s | p99 1.59 s |
-| 10% of links cut and 49 killed (T14) | 3,000 | 3.6 s | p99 **3.19 s** |
+| Asia cut from both European regions | 3,000 | Under 1.6 s | p99 1.59 s |
+| 10% of links cut and 49 killed | 3,000 | 3.6 s | p99 **3.19 s** |
 
 The pause was then isolated, and run on both releases on the same machines. The failure fell on different heights, so the proposers differed.
 
@@ -247,7 +247,7 @@ T3 was dropped for the diagnosis. The power loss erased most of the faults run's
 
 ## The fleet audit of release 4 after the last fixes
 
-Another model that had written none of the code repeated the faults, pause and links runs on commit b48be59. That commit bounds the traffic of link states, limits blocks under a bare quorum, spreads the scrubs, and repeats fewer block requests. No run violated a promise. T5 and one case of T14 still miss their targets, CPU use has not fallen, and the cause of the earlier 7.0 s gap remains.
+Another model that had written none of the code repeated the faults, pause and links runs on commit b48be59. That commit bounds the traffic of link states, limits blocks under a bare quorum, spreads the scrubs, and repeats fewer block requests. No run violated a promise. The loss of a third and one case of missing links still miss their targets, CPU use has not fallen, and the cause of the earlier 7.0 s gap remains.
 
 The fleet again had 150 virtual machines of 2 cores and five client machines of 8 (AMD EPYC where sampled), in the five reference regions. They were new machines, whose speeds differ by up to a factor of two and whose tunnels use their own cores. Every figure comes from one run, so small differences between the audits mean nothing, and the gain of each fix alone is unknown. Flags and timing were unchanged. The seeds were 1221704553 (faults), 4830953943 (pause) and 6647166874 (links). The first launch of the faults run reached the machines after its start time, and was stopped before any client had recorded a line.
 
@@ -268,17 +268,17 @@ The checker found no violation, and the independent replay agreed.
 
 | Fault | Measure | 3569905 | b48be59 | Target |
 |---|---|---|---|---|
-| 50 paused for 20 s (T6) | Time until the p99 is below 2 s | 4 s | 4 s | 8 s |
+| 50 paused for 20 s | Time until the p99 is below 2 s | 4 s | 4 s | 8 s |
 | | Lines ended as `unavailable` | 1,375 | 673 | |
 | | Lines ended as `overloaded` | 0 | 0 | 0 |
-| 49 killed (T5) | Slowest receipt | 2.8 s | **4.7 s** | 4 s |
+| 49 killed | Slowest receipt | 2.8 s | **4.7 s** | 4 s |
 | | Slowest receipt at their return | 5.9 s | 5.6 s | |
-| 49 paused, 22 s after that return (T5) | Slowest receipt | 21.6 s | **11.9 s** | 4 s |
+| 49 paused, 22 s after that return | Slowest receipt | 21.6 s | **11.9 s** | 4 s |
 | | Longest block gap | 7.0 s | 3.9 s | 5 s |
-| 49 cut off (T5) | Slowest receipt | 14.1 s | **7.9 s** | 4 s |
+| 49 cut off | Slowest receipt | 14.1 s | **7.9 s** | 4 s |
 | Power loss on all | Block gap | 10.1 s | 9.7 s | |
-| Asia cut from both European regions (T14) | p99 | 1.59 s | 1.58 s | 2.5 s |
-| 10% of links cut and 49 killed (T14) | p99 | 3.19 s | **3.35 s** | 2.5 s |
+| Asia cut from both European regions | p99 | 1.59 s | 1.58 s | 2.5 s |
+| 10% of links cut and 49 killed | p99 | 3.19 s | **3.35 s** | 2.5 s |
 | | Longest block gap | 3.6 s | 3.6 s | 5 s |
 
 The release 3 column below is the first audit's control, on its machines.
@@ -292,7 +292,7 @@ The release 3 column below is the first audit's control, on its machines.
 | p99 from their return | 1.71 s | 3.22 s | **5.68 s** |
 | Consensus lane of the median validator at their return | 38 KB/s | 4,054 KB/s | 2,185 KB/s |
 
-Without a fault at 3,000 tx/s, the median machine took 0.62 core and its node 0.27, with 614 messages sent per second on the consensus lane. That includes keyed payments and the balance probe, so it is not T7's workload. The node's figures match the first audit's 0.28 core and 607 messages.
+Without a fault at 3,000 tx/s, the median machine took 0.62 core and its node 0.27, with 614 messages sent per second on the consensus lane. That includes keyed payments and the balance probe, so it is not the workload of the target for CPU use. The node's figures match the first audit's 0.28 core and 607 messages.
 
 ### What remains open
 
@@ -302,4 +302,4 @@ Without a fault at 3,000 tx/s, the median machine took 0.62 core and its node 0.
 
 The backlog's block no longer failed after any of the five failures of 49 validators. A majority reported five proposers, and each had been killed, paused or cut off at the time.
 
-T3 did not fit the audit's machine time, so neither audit measured it. The rolling upgrade was not repeated, so T1 is known only for 3569905. The first audit's other omissions apply too, except that the node logs were saved before the power loss.
+T3 did not fit the audit's machine time, so neither audit measured it. The rolling upgrade was not repeated, so the main job's p99 is known only for 3569905. The first audit's other omissions apply too, except that the node logs were saved before the power loss.
