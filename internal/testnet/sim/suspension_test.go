@@ -158,7 +158,7 @@ func TestSlowSubstituteGetsNoProposerSuspended(t *testing.T) {
 }
 
 func TestSegmentThatEveryRelayWithholdsFailsNoRound(t *testing.T) {
-	runOnSeeds(t, func(t *seededTest) {
+	runOnSeeds(t, useSegments(func(t *seededTest) {
 		s := newLoadedScenario(t, 13, release.Number, 10*time.Second)
 		s.dropsMessage = func(source, _ *host, message wire.Message) bool {
 			shard, isShard := message.(wire.Shard)
@@ -166,7 +166,7 @@ func TestSegmentThatEveryRelayWithholdsFailsNoRound(t *testing.T) {
 		}
 		offerLoad(s, 50).runUntilSettled(t)
 		requireAtMost(t, s.result.Counters["log/entered a later round"], 0, "a round fails")
-	})
+	}))
 }
 
 // A slow disk makes a correct validator pause its offer to propose, which a faulty one never does.
