@@ -243,7 +243,7 @@ One guess was wrong: that a majority had reported healthy proposers. In the logs
 
 ### Not covered by these runs
 
-T3 was dropped for the diagnosis. The power loss erased most of the faults run's node logs. The runs had no Byzantine validator, divergence, restored quorum, follower or cold state, and did not test pruning or API budgets at their limits.
+The run for the highest sustained rate was dropped for the diagnosis. The power loss erased most of the faults run's node logs. The runs had no Byzantine validator, divergence, restored quorum, follower or cold state, and did not test pruning or API budgets at their limits.
 
 ## The fleet audit of release 4 after the last fixes
 
@@ -302,4 +302,4 @@ Without a fault at 3,000 tx/s, the median machine took 0.62 core and its node 0.
 
 The backlog's block no longer failed after any of the five failures of 49 validators. A majority reported five proposers, and each had been killed, paused or cut off at the time.
 
-T3 did not fit the audit's machine time, so neither audit measured it. The rolling upgrade was not repeated, so the main job's p99 is known only for 3569905. The first audit's other omissions apply too, except that the node logs were saved before the power loss.
+The highest sustained rate did not fit the audit's machine time, so neither audit measured it. The rolling upgrade was not repeated, so the main job's p99 is known only for 3569905. The first audit's other omissions apply too, except that the node logs were saved before the power loss.
