@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -45,13 +46,32 @@ func TestFaultyProposerLosesItsTurns(t *testing.T) {
 // Validators 0 and 4 are the first preferred region. They omit the reports against them too.
 func TestStandbyCommitsWhatThePreferredRegionOmits(t *testing.T) {
 	t.Parallel()
-	plan := newByzantineScenario(7, latestRelease, map[int]string{0: faultEmptyTurn, 4: faultEmptyTurn})
-	plan.Regions = []string{"east", "west", "north", "south"}
+	plan := newFastScenario(7, latestRelease)
+	plan.Regions, plan.Byzantine = []string{"east", "west", "north", "south"}, []int{0, 4}
 	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(plan.Validators, waitTimeout.Milliseconds(), 100)))
-	run.waitForLogEntries(1, "the preferred proposers omit transactions", 1)
+	// A restarted validator reports nothing for 60 s, so the reports stay below half of the power. Otherwise
+	// any failed round would commit them, and the suspensions would end the omissions before anyone detects them.
+	run.waitForBlocks(1)
+	run.switchRelease(latestRelease, 1, 2, 3)
+	for _, index := range plan.Byzantine {
+		upgrade := newUpgrade(0, latestRelease, index)
+		upgrade.Binary = faultEmptyTurn
+		require.NoError(t, run.ApplyEvent(upgrade))
+		run.waitForMode(nodeinfo.ModeVoting, index)
+	}
+
+	// Each validator has its own samples, and one that joins the timeouts of a third of the power logs nothing.
+	isDetectedAt := func(height uint64) bool {
+		return slices.ContainsFunc([]int{1, 2, 3, 5, 6}, func(index int) bool {
+			entries := run.findLogEntries(index, "the preferred proposers omit transactions")
+			return slices.ContainsFunc(entries, func(entry logEntry) bool { return entry.Height == height })
+		})
+	}
+	waitUntil(t, func() bool {
+		return slices.ContainsFunc(run.readHeaders(1), func(certified protocol.CertifiedHeader) bool {
+			return certified.Certificate.Round == 1 && certified.Header.TransactionCount > 0 && isDetectedAt(certified.Header.Height)
+		})
+	})
 	run.waitForBlocks(20)
 	run.requirePromises()
-	require.True(t, slices.ContainsFunc(run.readHeaders(1), func(certified protocol.CertifiedHeader) bool {
-		return certified.Certificate.Round == 1 && certified.Header.TransactionCount > 0
-	}))
 }
