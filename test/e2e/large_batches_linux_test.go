@@ -60,6 +60,10 @@ func TestCircularSettlementsCreateFewBalances(t *testing.T) {
 	}
 	spendAll := n.signOperation(protocol.Transfer{To: funded.PublicKey().Address(), Amount: testAccounts.InitialBalance}, empty)
 	require.Equal(t, map[string]int{"succeeded": 1}, n.countOutcomes([][]byte{spendAll.Bytes()}))
+	// The receipt precedes the commit, and admission reads the committed state. A read waits for that commit.
+	balance, err := n.newGRPCClient().GetBalance(t.Context(), &nerovav1.GetBalanceRequest{Address: empty.PublicKey().Address().String()})
+	require.NoError(t, err)
+	require.Equal(t, "0", balance.GetAmount())
 	require.Equal(t, map[string]int{"unknown_sender": 10}, n.countOutcomes(signCycles(empty, 10)))
 
 	// Each creates 15 balances. The burst is 2,000, and a slow machine adds 100 for each second of admission.

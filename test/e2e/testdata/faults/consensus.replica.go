@@ -31,6 +31,15 @@ func (r *Replica) broadcastOwnVote(height *heightState, vote protocol.Vote, mess
 	r.broadcastOwnVoteWithoutFault(height, vote, message)
 }
 
+// addVote omits the correct votes that the fault has replaced. A peer that lags would get them in this node's certificates.
+func (r *Replica) addVote(height *heightState, sender *peers.Peer, vote protocol.Vote, certificate *protocol.Certificate) bool {
+	isOwnVoteForBlock := sender == r.table.Self() && (vote.Type == protocol.VotePrevote || vote.Type == protocol.VotePrecommit)
+	if isOwnVoteForBlock && (release.Fault == "other-block" || release.Fault == "stale-version") {
+		return true
+	}
+	return r.addVoteWithoutFault(height, sender, vote, certificate)
+}
+
 func (r *Replica) castVote(ballot protocol.Ballot, lock *protocol.Certificate) {
 	if release.Fault != "withheld-votes" || ballot.Type == protocol.VoteTimeout {
 		r.castVoteWithoutFault(ballot, lock)
