@@ -53,7 +53,7 @@ So at this size collectors add 7 to 11 ms, more than the few that were the aim. 
 
 That is about 31 ms for a height instead of 155, heartbeats included. A shorter delay gains nothing, because a complete region is shared at once. The model charges 8 µs for a batched signature; without AVX-512 the 300 of a height take about 5 ms more.
 
-**Large sets** have the new timing too. With 300 validators, 1 s blocks and one seed, the p99 was 1.49 s before, and is 1.45 s with sampled or regional collectors. The slowest receipt with a third paused went from 2.14 s to 2.12 and 2.06. For 1,000 validators, only the choice of collectors is tested.
+**Large sets** have the new timing too. With 300 validators, 1 s blocks and one seed, the p99 was 1.49 s before, and is 1.45 s with sampled or regional collectors. The slowest receipt with a third paused went from 2.14 s to 2.12 and 2.06. They use sampled collectors, because regional ones [kept 1,000 validators from committing a block](release-6-fleet.md#1000-validators).
 
 **Faults**, with 75 validators, 100 ms blocks and segments, at `79022b46`. These are the slowest receipts of six seeds, in seconds.
 

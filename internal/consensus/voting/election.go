@@ -29,12 +29,15 @@ type assignment struct {
 }
 
 // assignCollectors takes two collectors from each regional group, or else samples them from the whole set.
+//
+// A large set always samples them. A group's collectors depend on who seems live when the height begins, so a node that has
+// just started, or is cut off, finds none. It would send its votes directly for the whole height, which saturates such a set.
 func assignCollectors(view *peers.View) (assigned assignment) {
 	if !view.HasCollectors() && !view.RelaysFirstRound() {
 		return assignment{}
 	}
 	hasGroupCollector := make([]bool, view.Len())
-	if groups := listGroups(view); groups == nil {
+	if groups := listGroups(view); groups == nil || view.HasCollectors() {
 		assigned.collectors = sampleCollectors(view)
 	} else {
 		livenessTests := listLivenessTests(view)

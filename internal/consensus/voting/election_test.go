@@ -71,12 +71,21 @@ func TestCollectorsFollowTheSetItsRegionsAndTheInterval(t *testing.T) {
 		{4, 2, short, 0, 0}, {31, 5, short, 0, 0}, {150, 5, time.Second, 0, 0}, {150, 5, 750 * time.Millisecond, 0, 0},
 		{150, 5, 745 * time.Millisecond, 10, 30}, {150, 1, short, 6, 50}, {150, 12, short, 24, 13}, {32, 5, short, 10, 7},
 		{150, 0, short, 24, 0}, {150, 150, short, 24, 0},
-		{1000, 5, time.Second, 40, 50}, {1000, 0, time.Second, 39, 0},
+		{1000, 5, time.Second, 39, 0}, {1000, 0, time.Second, 39, 0},
 	} {
 		assigned := assignCollectors(newRegionalSet(t, example.validatorCount, example.regionCount, example.blockInterval).beginHeight(10, isAnyValidator))
 		require.Len(t, assigned.collectors, example.expectedCount, "%+v", example)
 		require.Len(t, assigned.group, example.expectedGroupSize, "%+v", example)
 	}
+}
+
+func TestLargeSetHasTheSameCollectorsBeforeAnyPeerConnects(t *testing.T) {
+	s := newRegionalSet(t, 300, 5, time.Second)
+	expectedKeys := listKeys(assignCollectors(s.beginHeight(10, isAnyValidator)).collectors)
+	require.NotEmpty(t, expectedKeys)
+
+	started := peers.NewTable(s.membership.Validators.At(1).PublicKey, release.Number, nil, s)
+	require.ElementsMatch(t, expectedKeys, listKeys(assignCollectors(started.NewMembershipView(10, s.membership)).collectors))
 }
 
 func TestEveryPairOfAGroupServesEquallyOften(t *testing.T) {
