@@ -21,7 +21,8 @@ for package in $packages; do
 	case $package in
 	*/test/e2e) ;;
 	*/client | */client/* | */cmd/nerova | */examples/* | */internal/network/discovery | */internal/network/transport | \
-		*/internal/node | */internal/node/* | */internal/payments/* | */internal/testnet/devnet* | */test/releases)
+		*/internal/gateway/* | */internal/node | */internal/node/* | */internal/operations/remotesigner | \
+		*/internal/payments/* | */internal/testnet/devnet* | */test/releases)
 		timed_packages+=("$package")
 		;;
 	*) untimed_packages+=("$package") ;;

@@ -68,7 +68,7 @@ def list_statuses(report):
 def run_payments(payer, payee):
     """Returns the UETR of the accepted payment."""
     accepted, rejected, expired = (str(uuid.uuid4()) for _ in range(3))
-    payer.send(f"{OUTGOING}?duration_ms=3000", format_transfer({expired: "7.00"}))
+    payer.send(f"{OUTGOING}?duration_ms=6000", format_transfer({expired: "7.00"}))
     transfer = format_transfer({accepted: "100.00", rejected: "50.00"})
     require_equal("the reservation", list_statuses(payer.send(OUTGOING, transfer)), ["ACSP", "ACSP"])
     # A real bank sends the message over its own network, and the payee's bank checks the creditor's account.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -64,6 +65,12 @@ func (l *gatewayLoad) sendPayments(ctx context.Context, prefix string) error {
 	return nil
 }
 
+func (l *gatewayLoad) hasFailedPayment() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(slices.Concat(slices.Collect(maps.Values(l.statuses))...), gateway.StatusFailed)
+}
+
 func (l *gatewayLoad) fundPayer(ctx context.Context, ledger *client.Client) (err error) {
 	funding := client.Payment{ID: "funding", Operation: protocol.Transfer{To: l.payer, Amount: protocol.NewAmount(150_000)}}
 	for accountIndex := uint64(10); !l.isStopping.Load() && err == nil; accountIndex++ {
@@ -112,6 +119,7 @@ func TestGatewayCopiesAgreeWhileTheyAndTheirNodesAreKilled(t *testing.T) {
 			require.NoError(t, network.ApplyEvent(newEvent(0, action, 0)))
 		}
 	}
+	waitUntil(t, l.hasFailedPayment)
 	l.isStopping.Store(true)
 	require.NoError(t, load.Wait())
 

@@ -82,7 +82,7 @@ func TestHoldCommands(t *testing.T) {
 		{7, "belongs to a hold", "nerova transfer --key PAYER --to $PAYEE --asset EUR --amount 20 --payment-id b"},
 		{4, "or a hold has used the ID(?s:.*)which is rejected", "nerova cancel --key PAYER --from $PAYER --payment-id b"},
 		{4, "rejected", "$RESERVE --amount 20 --payment-id b --expires 1h --resolver $OTHER"},
-		{0, "", "$RESERVE --amount 30 --payment-id c --expires 2s; until nerova hold status $HOLD c --json | grep '\"is_released\": true'; do sleep 0.2; done"},
+		{0, "", "$RESERVE --amount 30 --payment-id c --expires " + shortHoldDuration.String() + "; until nerova hold status $HOLD c --json | grep '\"is_released\": true'; do sleep 0.2; done"},
 		{4, "it is expired", "nerova hold settle --key PAYEE $HOLD c"},
 		{0, "reserved", "$RESERVE --amount 5 --payment-id d --expires 1h"},
 		{0, `(?s)reserve +succeeded +hold of 10\.00 EUR.*settle +succeeded +-10\.00 EUR.*expire +succeeded +end of hold of 30\.00 EUR`, "nerova statement $PAYER"},

@@ -30,6 +30,10 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
+// shortHoldDuration is that of a hold that must expire. A reservation fails unless it commits
+// before its deadline, so this exceeds the longest gap between blocks that the ledger permits.
+const shortHoldDuration = 6 * time.Second
+
 func newReservation(id string, payeeIndex uint64, duration time.Duration) client.Reservation {
 	return client.Reservation{ID: id, Transfer: protocol.Transfer{To: deriveAddress(payeeIndex), Amount: protocol.NewAmount(10)}, Duration: duration}
 }

@@ -132,6 +132,19 @@ func (g *messageGateway) requireStatuses(route, document string, expected ...str
 	return response.body
 }
 
+// waitForStatuses repeats a request while its report is pending.
+func (g *messageGateway) waitForStatuses(route, document string, expected ...string) {
+	g.t.Helper()
+	var response messageResponse
+	waitUntil(g.t, func() bool {
+		var err error
+		response, err = g.sendRequest(route, document)
+		return !assert.NoError(g.t, err) || response.status != http.StatusAccepted
+	})
+	require.Equal(g.t, http.StatusOK, response.status, response.body)
+	require.Equal(g.t, expected, isotest.ListStatuses(g.t, response.body), response.body)
+}
+
 type cashEntry struct {
 	Amount     string `xml:"Amt"`
 	Indicator  string `xml:"CdtDbtInd"`
@@ -190,7 +203,8 @@ func checkInterbankFlow(t *testing.T, banks *bankPair) {
 	accepted := isotest.Payment{EndToEndID: "ACCEPTED", UETR: isotest.FormatUETR(1), Amount: "100.00"}
 	rejected, expired := isotest.Payment{EndToEndID: "REJECTED", TransactionID: "T-2"}, isotest.Payment{EndToEndID: "EXPIRED"}
 	transfer := isotest.FormatCreditTransfer("M-1", accepted, rejected)
-	payer.requireStatuses("outgoing?duration_ms=1000", isotest.FormatCreditTransfer("M-2", expired), "ACSP")
+	payer.requireStatuses(fmt.Sprint("outgoing?duration_ms=", shortHoldDuration.Milliseconds()), isotest.FormatCreditTransfer("M-2", expired), "ACSP")
+	expiredAt := time.Now().Add(shortHoldDuration)
 	payer.requireStatuses("outgoing", transfer, "ACSP", "ACSP")
 	payer.requireStatuses("outgoing?duration_ms=60000", strings.Replace(transfer, "M-1", "M-3", 1), "ACSP", "ACSP")
 	payee.requireStatuses("incoming", transfer, "ACSP", "ACSP")
@@ -203,7 +217,8 @@ func checkInterbankFlow(t *testing.T, banks *bankPair) {
 		payer.requireStatuses("incoming", report, "ACSC")
 		payee.requireStatuses("outgoing", isotest.FormatStatus("RJCT", "AC04", rejected, accepted), "RJCT AC04", "ACSC")
 	}
-	time.Sleep(time.Second) // The first reservation lasts no longer.
+	time.Sleep(time.Until(expiredAt))
+	banks.requireReceived(100_00) // It waits for another block.
 	payee.requireStatuses("outgoing", isotest.FormatStatus("ACCP", "", expired, rejected), "RJCT AB05", "RJCT AC04")
 	unknown := isotest.Payment{UETR: isotest.FormatUETR(2)}
 	payer.requireStatuses("outgoing", isotest.FormatStatusRequest(accepted, rejected, expired, unknown), "ACSC", "RJCT AC04", "RJCT AB05", "PDNG NOOR")
@@ -376,8 +391,10 @@ func TestISO20022IsPendingWhileTheNetworkIsHalted(t *testing.T) {
 	p.runWithBanks("two banks", 10, func(t *testing.T, banks *bankPair) {
 		payer, payee := banks.startGateway("payer", "--request-timeout 3s"), banks.startGateway("payee", "--request-timeout 3s")
 		held, unfunded := isotest.Payment{TransactionID: "T-1"}, isotest.Payment{TransactionID: "T-3", Amount: "10000.01"}
-		payer.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-1", held), "ACSP")
-		payee.requireStatuses("incoming", isotest.FormatCreditTransfer("M-1", held), "ACSP")
+		// The short timeout of these gateways can also end a request while the network runs.
+		reservation := isotest.FormatCreditTransfer("M-1", held)
+		payer.waitForStatuses("outgoing", reservation, "ACSP")
+		payee.waitForStatuses("incoming", reservation, "ACSP")
 		file, transfer := isotest.FormatPayments("M-2", isotest.Payment{}, isotest.Payment{}), isotest.FormatCreditTransfer("M-3", isotest.Payment{TransactionID: "T-2"}, unfunded)
 
 		require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Pause, 1)))

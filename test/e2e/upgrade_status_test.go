@@ -30,7 +30,10 @@ func TestUpgradeStatusShowsBuildsAnOfflineValidatorAndTheSlipThatItCauses(t *tes
 	}
 	waitForUpgradeStatus(func() bool { return status.GetScheduledHeight() != 0 && status.GetValidators()[3].GetVoteShare() > 0 })
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 3)))
-	waitForUpgradeStatus(func() bool { return status.GetSlip() != nil && status.GetValidators()[3].GetVoteShare() < 1 })
+	waitForUpgradeStatus(func() bool {
+		// Validator 1 may have missed votes too, such as the first ones.
+		return status.GetSlip() != nil && status.GetValidators()[3].GetVoteShare() < status.GetValidators()[1].GetVoteShare()
+	})
 
 	require.Equal(t, "missing_power", status.GetSlip().GetCause())
 	self, online, offline := status.GetValidators()[0], status.GetValidators()[1], status.GetValidators()[3]

@@ -51,7 +51,7 @@ test("holds end once, returns are bounded, and every reader handles both", async
   const resolved = (await reserve("resolved", { resolver: deriveAddress(stranger.publicKey) })).hold;
   await client.rejectHold(resolved, { reason: "AC04" }, [stranger]);
   assert.equal((await client.getHold(payer, "RESOLVED"))?.reason, "AC04");
-  await reserve("expired", { durationMs: 2000n });
+  await reserve("expired", { durationMs: 6000n });
   while (!(await client.getHold(payer, "expired"))?.isReleased) await sleep(100);
   await reserve("open");
 
