@@ -36,6 +36,19 @@ A later profile of each side, one run each on a busy machine, found no dominant 
 | Send a leaf only up to the key, with the hashes of its other stripes | It would save under half of the bytes, for a second proof format in both SDKs. |
 | Believe a node that a key is open | A false answer about release 4's key pays twice. |
 
+## The calls of release 5
+
+One run of release 5 on a virtual machine of 8 cores gave these medians and p99s in milliseconds. Release 6 was measured on a machine whose other cores were saturated, and most of its times are higher. No run has compared the two releases on one machine, so the difference may be either the machine's or the release's.
+
+| Call | JSON | gRPC | Go SDK | Command |
+|---|---|---|---|---|
+| Transfer | 526 / 1,010 | 520 / 1,011 | 515 / 1,004 | 606 / 1,057 |
+| Settlement of 16 legs | 533 / 1,008 | 536 / 1,010 | 518 / 1,005 | 590 / 1,050 |
+| Batch of 10,000 transfers | 1,173 / 1,712 | 1,063 / 1,211 | 683 / 932 | |
+| Balance with proof | 0.35 / 0.64 | 0.43 / 0.91 | 0.46 / 0.78 | 29 / 32 |
+| Statement of 1,000 entries in a few blocks | 35 / 44 | 18 / 22 | 15 / 19 | 62 / 77 |
+| Blocks with 121,200 transactions | 254 / 309 | 119 / 140 | 108 / 119 | |
+
 ## Earlier tables
 
 These were measured before 6cd9a7a, and were not repeated. The signers' times predate the check above and the pipelining of external signers.
