@@ -31,11 +31,11 @@ type devnetUpFlags struct {
 }
 
 func newDevnetUpCommand() *cobra.Command {
-	f := devnetUpFlags{specification: devnet.Specification{AssetScale: upAssetScale}}
+	f := devnetUpFlags{specification: devnet.Specification{AssetScale: upAssetScale, HasStatementIndex: true}}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a local network until interrupted",
-		Long: "Run a local network until interrupted, and print its endpoints and funded keys.\n" +
+		Long: "Run a local network until interrupted, and print its endpoints and funded keys. Validator 0 serves statements.\n" +
 			"If the directory holds a network, restart it, with each validator on the release that it last ran.",
 		Example: "  nerova devnet up --validators 4 --directory .devnet/local",
 		Args:    cobra.NoArgs,

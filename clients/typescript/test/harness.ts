@@ -37,11 +37,12 @@ export async function startNetwork(
   const flags = `--json --initial-release ${initialVersion} --activation-delay ${activationDelay} --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
   // The latest release starts the chain, and then activates the later versions by itself.
   const binary = join(directory, `nerova-${initialVersion}`);
-  // The launcher sets maxVersion, and enables the statement index of validator 1.
+  // The launcher sets maxVersion, and gives only validator 1 the statement index.
   const launcher = `#!/bin/sh
 for index in 0 1 2 3; do
   config="${directory}/network/validator-$index/config.toml"
   case "$*" in node*validator-$index*) sed -i.bak 's/^max_signal_version = .*/max_signal_version = ${maxVersion}/' "$config";; *) continue;; esac
+  [ $index != 0 ] || sed -i.bak '/^.statements/,/^enabled/s/= true/= false/' "$config"
   [ $index != 1 ] || sed -i.bak '/^.statements/,/^enabled/s/= false/= true/' "$config"
 done
 exec "${BINARY_PATH}" "$@"`;

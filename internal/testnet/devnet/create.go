@@ -43,6 +43,8 @@ type Specification struct {
 	Seed uint64 `json:"seed"`
 	// GenesisTime defaults to the time of creation. An earlier one leaves room for generated blocks.
 	GenesisTime time.Time `json:"genesis_time,omitzero"`
+	// HasStatementIndex enables the statement index in the new home of validator 0.
+	HasStatementIndex bool `json:"-"`
 }
 
 // deriveSecret returns the same bytes on every machine that has the same seed.
@@ -228,6 +230,7 @@ func (n *Network) createHome(v *validator) error {
 	plan, key := n.manifest.Scenario, DeriveValidatorKey(n.manifest.Seed, v.index)
 	v.record = record{Release: plan.InitialRelease, Binary: plan.GetInitialBinary(v.index)}
 	settings := config.Default()
+	settings.Statements.IsEnabled = n.manifest.HasStatementIndex && v.index == 0
 	if n.manifest.FillerCount == 0 {
 		settings.GenesisBalances = n.manifest.BalancesPath
 	}
