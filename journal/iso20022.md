@@ -13,7 +13,7 @@ Each field of a message can be in the ID (a difference makes a new payment), onl
 | A hash of all contents | A corrected name or amount pays twice. |
 | Accounts, `EndToEndId` and execution date | A file is exported again the next day, which changes its date: it pays twice. |
 | The same with a window of weeks, read before paying | The window is a guess, and the read is not atomic. |
-| **Accounts and `EndToEndId`; without one, also amount, date and remittance text** | A standing order reuses its `EndToEndId` each month. It gets `AM05`, and the sender resolves that with a scope. |
+| **Accounts and `EndToEndId`; without one, also amount, date and remittance text** | A standing order reuses its `EndToEndId` each month. It gets `AM05`, and the sender adds the period to it. |
 
 The ID must not depend on the message's other transactions. An early plan treated an `EndToEndId` that is repeated within a message as absent, but the same transaction sent alone then had another ID.
 
@@ -28,9 +28,41 @@ The ID must not depend on the message's other transactions. An early plan treate
 | A transfer of one unit to oneself, whose record has a digest | Atomic, but it appears in every statement. |
 | **Four of the 256 keys of one range, chosen by the contents, and then a read of that range** | One state entry and one block, for each debtor. Two different copies at once may both lose, which pays nothing. |
 
-**No default pays a reused `EndToEndId` safely.** Next month's salary and an invoice that is exported again differ only in the distance of their dates. Any threshold pays a late export twice or refuses weekly wages, and a calendar month fails for a run that moves from the 31st to the 1st. The purpose `SALA` does not help, because a salary run can be exported again too. So the sender decides, with a scope, and the reason of `AM05` says so.
+**No default pays a reused `EndToEndId` safely.** Next month's salary and an invoice that is exported again differ only in the distance of their dates. Any threshold pays a late export twice or refuses weekly wages, and a calendar month fails for a run that moves from the 31st to the 1st. The purpose `SALA` does not help, because a salary run can be exported again too. So the sender decides, by changing the identifier, and the reason of `AM05` says so.
 
-That remedy itself paid twice at first. The run without a scope paid a new employee and gave the others `AM05`, and the run with one then paid everyone. Now a scope changes only the ID, and a transaction whose ID without it is paid with the same digest keeps that ID. A second marker binds the contents to one scope. Using the scope only after a conflict would need no marker, but a new employee's payment would then be paid twice by an export with another date and the same scope.
+The same date does not always mean the same day. Senders write 1999-01-01 for "as soon as possible", so next month's equal salary had the same digest, and was reported as paid. With such a date, the digest now covers the `MsgId`. A pacs.008 without a settlement date had the same fault, and needs a UETR now, because a clearing system may change its `MsgId`. Covering the `MsgId` always would be simpler, but would give `AM05` to every file that is exported again, and leave its sender to find out what was paid.
+
+## The scope, and why it is gone
+
+Until 08305f49, the sender could instead pass a label, `--id-scope`, that was hashed into the IDs. It gave one payment several IDs, and the ledger decides only between transactions with one. Each repair added a marker, and left a case:
+
+| Repair | What still went wrong |
+|---|---|
+| A transaction that is paid without the scope keeps that ID, and a marker binds the contents to one scope | An edit within the scope paid that transaction again. |
+| An alias key for each such transaction | A defective copy got `RJCT` although it was paid. |
+| A read of the unscoped ID before each rejection | An edited copy that omitted the scope paid again. |
+| A scoped request also writes the unscoped marker of its `MsgId` | Copies with and without the scope that race, and an edit with a new `MsgId` and no scope, paid twice. A third scope defeated the read before a rejection. |
+
+The wrong guess was that markers can join two IDs of one payment. They cannot for an edited copy, whose contents select other markers. Removing the option closed all three remaining cases, and removed three kinds of marker. The cost is that a sender with a constant `EndToEndId` must change its export. Taking the scope from the message, such as the month of the execution date, is the threshold above again.
+
+## The paying account
+
+The other input that a caller can vary is the accounts file. It is no part of an ID, but it selects the account to which the ID belongs, so a changed row paid a resent pain.001 again, and reserved a resent pacs.008 again.
+
+| Option | Result |
+|---|---|
+| Read each ID in every account of the gateway | Not atomic, and 100 accounts multiply the reads of a file by 100. |
+| Bind a debtor to its first account for ever, and refuse any other | Simple, but a customer could never move from its bank's account to its own. |
+| An account that decides, whose key is derived from the IBAN | Independent of all configuration, but anyone can derive the key and block the debtor, and it needs funds to cancel. |
+| Search the payee's statement for the ID | Needs the index, proves no absence, and is not atomic. |
+| Cancel the ID in the former account, as after a failure | The ledger decides the race. But a payment that has failed for good then looks like one that is being moved, so the new account pays it, and a gateway with the old row reports `RJCT` for a paid one. |
+| **Register each debtor in its account with one canceled key, and cancel the ID's idempotency key in the other registered accounts** | That cancel writes a key range and no record, which tells the two cases apart. A debtor that never moves costs one cancel, and one read in each account for each message. |
+
+No option helps a request that has only the new account. Two requests without a common account write no common state but the payee's balance, so the ledger cannot relate them, and a changed row looks like a first use. That case stays a known issue.
+
+A pacs.004 cannot pay twice in this way, because only the original's payee can return it. But after a changed row it found no original, and gave `RJCT` for a return that was paid. That is `PDNG` now.
+
+The tests in `internal/gateway` run the service against a model of the ledger, and choose the order of all its calls, with crashes that leave signed transactions behind. With the earlier mechanism, the first seed of the property test paid twice. With this one, 15,000 seeds passed, of which the suite runs 500. Eight defects were inserted one at a time. The tests found seven, and a test was added for the eighth, which was a repeated identity that does not wait for its first.
 
 ## Permanent records
 

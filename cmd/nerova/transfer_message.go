@@ -30,14 +30,13 @@ const (
 
 // messageFileFlags are the arguments of 'transfer' for a pain.001.
 type messageFileFlags struct {
-	accountsPath, reportPath, scope string
+	accountsPath, reportPath string
 }
 
 func addMessageFileFlags(command *cobra.Command) *messageFileFlags {
 	f, flags := &messageFileFlags{}, command.Flags()
 	flags.StringVar(&f.accountsPath, accountsFlag, "", accountsFlagUsage)
 	flags.StringVar(&f.reportPath, "report", "", "`file` for the pain.002 (default: beside the pain.001)")
-	flags.StringVar(&f.scope, "id-scope", "", "`label`, such as the month, that makes a reused EndToEndId a new payment; a repetition needs the same")
 	return f
 }
 
@@ -132,7 +131,7 @@ func (f *messageFileFlags) readInitiation(path string) (*iso20022.Message, error
 	if err != nil {
 		return nil, err
 	}
-	message, err := iso20022.ReadMessage(input, iso20022.Options{Accounts: accounts, Scope: f.scope, Size: info.Size()})
+	message, err := iso20022.ReadMessage(input, iso20022.Options{Accounts: accounts, Size: info.Size()})
 	if _, isUnreadable := errors.AsType[*os.PathError](err); isUnreadable {
 		return nil, err
 	} else if message.Type != iso20022.TypeInitiation && message.Type != "" {

@@ -17,7 +17,7 @@ func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 	}{
 		{!hasFile, append([]string{"dry-run", accountsFlag}, tableFlags...), "requires --file"},
 		{hasFile, []string{"to", "amount", "reference", receiptFlag}, "cannot be combined with --file"},
-		{!hasAccounts, []string{"report", "id-scope"}, "requires --accounts"},
+		{!hasAccounts, []string{"report"}, "requires --accounts"},
 		{hasAccounts, append([]string{"asset", createdAtFlag}, tableFlags...), "does not apply to an ISO 20022 message"},
 	} {
 		if index := slices.IndexFunc(rule.rejected, command.Flags().Changed); rule.applies && index >= 0 {

@@ -33,12 +33,11 @@ const (
 	// maxStatusBatch bounds the memory of one read of statuses. More keys share more proofs.
 	maxStatusBatch     = 1 << 17
 	overloadRetryDelay = time.Second
+	// maxConcurrentAccounts bounds the accounts of one message whose reads and cancels are in progress.
+	maxConcurrentAccounts = 64
 )
 
-var (
-	errStalled          = errors.New("the ledger did not answer")
-	errSentWithoutScope = errors.New("another request is sending it without a scope")
-)
+var errStalled = errors.New("the ledger did not answer")
 
 // MessageOptions say how ExecuteMessage treats a message.
 type MessageOptions struct {
@@ -61,6 +60,10 @@ type execution struct {
 	assets map[string]Asset
 	// holds has the results of readHolds for the transactions in progress.
 	holds map[holdKey]*client.HoldState
+	// registrationErrors has the accounts that must not pay, because registerDebtors has failed.
+	registrationErrors map[protocol.Address]error
+	// debtorAccounts has the results of findDebtorAccounts by Transaction.Debtor.
+	debtorAccounts map[string][]protocol.Address
 	// answeredAt is the time since startedAt at which the ledger last decided a transaction.
 	startedAt             time.Time
 	answeredAt, doneCount atomic.Int64
@@ -89,11 +92,11 @@ func (s *Service) ExecuteMessage(ctx context.Context, message *iso20022.Message,
 	case message.Type == iso20022.TypeCreditTransfer && options.IsIncoming:
 		e.runWithHolds(ctx, message.Transactions, e.checkCreditTransfer)
 	case message.Type == iso20022.TypeCreditTransfer:
-		e.runWithHolds(ctx, e.separateDefective(ctx), e.reserveCreditTransfer)
+		e.runWithHolds(ctx, e.takeOverIDs(ctx, e.prepareTransactions(ctx)), e.reserveCreditTransfer)
 	case message.Type == iso20022.TypeReturn && options.IsIncoming:
 		e.runTransactions(ctx, message.Transactions, e.checkReturn)
 	case message.Type == iso20022.TypeReturn:
-		e.runTransactions(ctx, e.separateDefective(ctx), e.payReturn)
+		e.runTransactions(ctx, e.prepareTransactions(ctx), e.payReturn)
 	case message.Type == iso20022.TypeStatusReport && !options.IsIncoming:
 		e.runWithHolds(ctx, message.Transactions, e.applyStatus)
 	default:
@@ -215,8 +218,8 @@ func (e *execution) findDefect(ctx context.Context, transaction *iso20022.Transa
 	}
 }
 
-// separateDefective returns the transactions that can be sent, and sets the outcome of the others.
-func (e *execution) separateDefective(ctx context.Context) (valid []*iso20022.Transaction) {
+// prepareTransactions returns the transactions that have no defect, and sets the outcome of the others. It precedes takeOverIDs.
+func (e *execution) prepareTransactions(ctx context.Context) (valid []*iso20022.Transaction) {
 	now, defectiveByAccount := time.Now(), map[protocol.Address][]*iso20022.Transaction{}
 	var unmapped []*iso20022.Transaction
 	for _, transaction := range e.message.Transactions {
@@ -234,13 +237,23 @@ func (e *execution) separateDefective(ctx context.Context) (valid []*iso20022.Tr
 			defectiveByAccount[account.Address] = append(defectiveByAccount[account.Address], transaction)
 		}
 	}
-	if len(unmapped) == 0 && len(defectiveByAccount) == 0 {
-		return valid
-	} else if err := e.catchUp(ctx); err != nil {
-		for _, defective := range append(slices.Collect(maps.Values(defectiveByAccount)), unmapped) {
-			setOutcomes(defective, newReadFailureOutcome(err))
+	// A return needs no registration, because only the account that has received the original can make it.
+	hasDebtors := e.message.Type != iso20022.TypeReturn
+	if hasDebtors && !e.IsDryRun {
+		e.registerDebtors(ctx, valid)
+	}
+	var err error
+	if len(unmapped) > 0 || len(defectiveByAccount) > 0 {
+		err = e.catchUp(ctx)
+	}
+	if err == nil && hasDebtors {
+		err = e.findDebtorAccounts(ctx)
+	}
+	if err != nil {
+		for _, undecided := range append(slices.Collect(maps.Values(defectiveByAccount)), unmapped, valid) {
+			setOutcomes(undecided, newReadFailureOutcome(err))
 		}
-		return valid
+		return nil
 	}
 	for account, defective := range defectiveByAccount {
 		e.rejectUnlessUsed(ctx, account, defective)
@@ -280,7 +293,7 @@ func (e *execution) rejectUnmapped(ctx context.Context, unmapped []*iso20022.Tra
 			}
 			e.recordAnswer()
 			for index, status := range statuses {
-				if status.Status == keyed.StatusConsumed {
+				if status.Status != keyed.StatusOpen && status.Record.Status != record.StatusCanceled {
 					batch[index].Outcome = newUsedIDOutcome(batch[index].Defect)
 				}
 			}
@@ -292,7 +305,7 @@ func (e *execution) rejectUnmapped(ctx context.Context, unmapped []*iso20022.Tra
 // rejectUnlessUsed rejects those of defective whose IDs are unused. An earlier request may have
 // paid the others, for example with another key, or before a row was removed from the accounts file.
 func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Address, defective []*iso20022.Transaction) {
-	err := e.visitStatuses(ctx, account, defective, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
+	err := e.visitStatuses(ctx, account, defective, func(transaction *iso20022.Transaction, status client.PaymentStatus, _ protocol.Address) {
 		switch _, isComparable := e.buildTransfer(transaction); {
 		case status == client.PaymentOpen, status == client.PaymentCanceled:
 			transaction.Outcome = newRejectedOutcome(transaction.Defect)
@@ -303,9 +316,6 @@ func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Addre
 		}
 	})
 	if err == nil {
-		err = e.checkUnscopedIDs(ctx, account, defective)
-	}
-	if err == nil {
 		return
 	}
 	// With a node token that excludes the account, no copy of this gateway can have paid from it.
@@ -315,28 +325,6 @@ func (e *execution) rejectUnlessUsed(ctx context.Context, account protocol.Addre
 			transaction.Outcome = newRejectedOutcome(transaction.Defect)
 		}
 	}
-}
-
-// checkUnscopedIDs withdraws the rejection of those of defective that may have been paid under their UnscopedID.
-func (e *execution) checkUnscopedIDs(ctx context.Context, account protocol.Address, defective []*iso20022.Transaction) error {
-	var unscoped []*iso20022.Transaction
-	originals := map[*iso20022.Transaction]*iso20022.Transaction{}
-	for _, transaction := range defective {
-		if transaction.UnscopedID != "" && transaction.Outcome.Status == iso20022.StatusRejected {
-			candidate := *transaction
-			candidate.PaymentID, originals[&candidate] = transaction.UnscopedID, transaction
-			unscoped = append(unscoped, &candidate)
-		}
-	}
-	return e.visitStatuses(ctx, account, unscoped, func(candidate *iso20022.Transaction, status client.PaymentStatus) {
-		switch _, isComparable := e.buildTransfer(candidate); {
-		case status == client.PaymentOpen, status == client.PaymentCanceled, status == client.PaymentConflict && isComparable:
-		case status == client.PaymentPaid && isComparable:
-			originals[candidate].Outcome = paidEarlierOutcome
-		default:
-			originals[candidate].Outcome = newUsedIDOutcome(candidate.Defect)
-		}
-	})
 }
 
 // buildTransfer returns the transfer of a pain.001 transaction, if its payee and its amount are valid.
@@ -366,14 +354,19 @@ func (e *execution) buildOperation(transaction *iso20022.Transaction) (operation
 	return operation
 }
 
-// visitStatuses reads the status of buildOperation for each of transactions, whose IDs belong to account.
-func (e *execution) visitStatuses(ctx context.Context, account protocol.Address, transactions []*iso20022.Transaction, visit func(*iso20022.Transaction, client.PaymentStatus)) error {
+// visitAccountStatuses reads the status of buildOperation in account for each of transactions. It may be statusTakenOver.
+func (e *execution) visitAccountStatuses(ctx context.Context, account protocol.Address, transactions []*iso20022.Transaction, visit func(*iso20022.Transaction, client.PaymentStatus)) error {
 	for batch := range slices.Chunk(transactions, maxStatusBatch) {
 		if e.isStalled(ctx) {
 			return errStalled
 		}
 		err := e.ledger.VisitPayments(ctx, account, len(batch), func(index int) protocol.Operation { return e.buildOperation(batch[index]) },
-			func(index int, resolution client.Resolution) { visit(batch[index], resolution.Status) })
+			func(index int, resolution client.Resolution) {
+				if resolution.Status == client.PaymentCanceled && resolution.RecordHeight == 0 {
+					resolution.Status = statusTakenOver
+				}
+				visit(batch[index], resolution.Status)
+			})
 		if err != nil {
 			return err
 		}

@@ -1,20 +1,14 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/keyed"
 )
-
-const maxConcurrentDebtors = 64
 
 // debtor has the valid transactions of a pain.001 that one account pays.
 type debtor struct {
@@ -22,34 +16,19 @@ type debtor struct {
 	transactions []*iso20022.Transaction
 	balances     map[protocol.AssetID]*client.Balance
 	markers      markerStates
-	// openAliasKeys are the alias keys that restoreUnscopedIDs requires to be canceled.
-	openAliasKeys []protocol.IdempotencyKey
 	// isUnfunded means that selectDue has withheld transactions for their balance.
 	isUnfunded bool
 }
 
 // payInitiation pays a pain.001.
 func (e *execution) payInitiation(ctx context.Context) {
-	debtors := map[protocol.Address]*debtor{}
-	for _, transaction := range e.separateDefective(ctx) {
-		address := transaction.Payer.Address
-		if debtors[address] == nil {
-			debtors[address] = &debtor{address: address}
+	groups := groupByPayer(e.prepareTransactions(ctx))
+	runForAccounts(sortAccounts(groups), func(account protocol.Address) error {
+		if due, err := e.prepareDebtor(ctx, &debtor{address: account, transactions: groups[account]}); err != nil {
+			setOutcomes(due, newReadFailureOutcome(err))
 		}
-		debtors[address].transactions = append(debtors[address].transactions, transaction)
-	}
-	var preparations errgroup.Group
-	preparations.SetLimit(maxConcurrentDebtors)
-	for _, d := range debtors {
-		preparations.Go(func() error {
-			due, err := e.prepareDebtor(ctx, d)
-			if err != nil {
-				setOutcomes(due, newReadFailureOutcome(err))
-			}
-			return nil
-		})
-	}
-	_ = preparations.Wait()
+		return nil
+	})
 	if e.IsDryRun {
 		return
 	}
@@ -61,8 +40,8 @@ func (e *execution) payInitiation(ctx context.Context) {
 			repetitions = append(repetitions, transaction)
 		}
 	}
-	e.runTransactions(ctx, firsts, e.payTransaction)
-	e.runTransactions(ctx, slices.DeleteFunc(repetitions, inheritFailure), e.payTransaction)
+	e.runTransactions(ctx, e.takeOverIDs(ctx, firsts), e.payTransaction)
+	e.runTransactions(ctx, e.takeOverIDs(ctx, slices.DeleteFunc(repetitions, inheritFailure)), e.payTransaction)
 }
 
 // prepareDebtor is selectDue, followed by the cancels that must precede the payments of d.
@@ -73,22 +52,15 @@ func (e *execution) prepareDebtor(ctx context.Context, d *debtor) ([]*iso20022.T
 			due, err = e.selectDue(ctx, d)
 		}
 	}
-	if err != nil || e.IsDryRun {
+	if err != nil || e.IsDryRun || len(due) == 0 {
 		return due, err
 	}
-	if len(due) > 0 {
-		err = e.writeMarkers(ctx, d.markers, due)
-	}
-	if err == nil && len(d.openAliasKeys) > 0 && !d.markers.scope.hasOtherValue {
-		if err = e.cancelKeys(ctx, d.transactions[0], d.openAliasKeys); err != nil {
-			due = d.transactions
-		}
-	}
-	return due, err
+	return due, e.writeMarkers(ctx, d.markers, due)
 }
 
 func (e *execution) payTransaction(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error) {
-	return translateOutcome(e.Pay(ctx, buildPaymentRequest(transaction)))
+	outcome, err := e.Pay(ctx, buildPaymentRequest(transaction))
+	return e.translateDebit(ctx, outcome, err)
 }
 
 // inheritFailure gives transaction the status of its First, if that is rejected or pending, and reports whether it did.
@@ -115,20 +87,19 @@ func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.T
 	} else if err := e.readDebtor(ctx, d); err != nil {
 		return d.transactions, err
 	}
-	if err := e.restoreUnscopedIDs(ctx, d); err != nil {
-		return d.transactions, err
-	}
 	outcomes := map[client.PaymentStatus]iso20022.Outcome{
-		client.PaymentOpen: {Status: iso20022.StatusAccepted}, client.PaymentPaid: paidEarlierOutcome, client.PaymentConflict: conflictOutcome, client.PaymentCanceled: canceledOutcome,
+		client.PaymentOpen: {Status: iso20022.StatusAccepted}, client.PaymentPaid: paidEarlierOutcome, client.PaymentConflict: conflictOutcome,
+		client.PaymentCanceled: canceledOutcome, statusTakenOver: takenOverOutcome,
 	}
-	err := e.visitStatuses(ctx, d.address, d.transactions, func(transaction *iso20022.Transaction, status client.PaymentStatus) {
+	err := e.visitStatuses(ctx, d.address, d.transactions, func(transaction *iso20022.Transaction, status client.PaymentStatus, _ protocol.Address) {
 		outcome, isKnown := outcomes[status]
-		if status.IsHold() {
+		switch {
+		case status.IsHold():
 			outcome = conflictOutcome
-		} else if !isKnown {
+		case !isKnown:
 			outcome = newPendingOutcome("", "the ledger's status of the payment ID is %s", status)
-		} else if reason := d.markers.findReuse(transaction); status == client.PaymentOpen && reason != nil {
-			outcome = newRejectedOutcome(reason)
+		case status == client.PaymentOpen && d.markers.isReused[transaction.Debtor]:
+			outcome = reusedMessageIDOutcome
 		}
 		transaction.Outcome = outcome
 	})
@@ -141,59 +112,6 @@ func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.T
 		}
 	}
 	return e.withholdUnfunded(d, due), nil
-}
-
-// restoreUnscopedIDs gives their UnscopedID to the transactions that a request without a scope has paid, or may still pay.
-// A sender chooses a scope after such a request has paid some transactions, and rejected the others as possible repetitions.
-// The scoped ID then stays open, so a canceled alias key records the restoration. An edited copy in that scope
-// thus also gets its UnscopedID, and conflicts instead of paying again.
-func (e *execution) restoreUnscopedIDs(ctx context.Context, d *debtor) error {
-	// A set of repeated identities has the scope of its first transaction.
-	var firsts, unscoped []*iso20022.Transaction
-	for _, transaction := range d.transactions {
-		if transaction.UnscopedID != "" && transaction.First == nil {
-			firsts = append(firsts, transaction)
-		}
-	}
-	originals := map[*iso20022.Transaction]*iso20022.Transaction{}
-	err := e.visitStatuses(ctx, d.address, firsts, func(first *iso20022.Transaction, status client.PaymentStatus) {
-		if status == client.PaymentOpen {
-			candidate := *first
-			candidate.PaymentID, originals[&candidate] = first.UnscopedID, first
-			unscoped = append(unscoped, &candidate)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	isRestored, hasAlias := map[*iso20022.Transaction]bool{}, map[*iso20022.Transaction]bool{}
-	for batch := range slices.Chunk(unscoped, maxStatusBatch) {
-		keys := make([]protocol.IdempotencyKey, len(batch))
-		for index, candidate := range batch {
-			keys[index] = originals[candidate].DeriveAliasKey()
-		}
-		statuses, err := e.ledger.GetKeyStatuses(ctx, d.address, keys)
-		if err != nil {
-			return err
-		}
-		e.recordAnswer()
-		for index, status := range statuses {
-			hasAlias[batch[index]] = status.Status != keyed.StatusOpen
-		}
-	}
-	err = e.visitStatuses(ctx, d.address, unscoped, func(candidate *iso20022.Transaction, status client.PaymentStatus) {
-		first := originals[candidate]
-		isRestored[first] = hasAlias[candidate] || status == client.PaymentPaid || status == client.PaymentOpen && d.markers.isSentWithoutScope
-		if isRestored[first] && !hasAlias[candidate] {
-			d.openAliasKeys = append(d.openAliasKeys, first.DeriveAliasKey())
-		}
-	})
-	for _, transaction := range d.transactions {
-		if isRestored[cmp.Or(transaction.First, transaction)] {
-			transaction.PaymentID, transaction.UnscopedID = transaction.UnscopedID, ""
-		}
-	}
-	return err
 }
 
 // readDebtor reads in an order that a concurrent call with the same message cannot mislead.
@@ -233,7 +151,7 @@ func (e *execution) withholdUnfunded(d *debtor, due []*iso20022.Transaction) []*
 	}
 	d.isUnfunded = len(defects) > 0
 	status := iso20022.StatusRejected
-	if d.markers.isSent() {
+	if len(d.markers.hasContentKey) > 0 {
 		status = iso20022.StatusPending
 	}
 	return slices.DeleteFunc(due, func(transaction *iso20022.Transaction) bool {

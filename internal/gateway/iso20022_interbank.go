@@ -29,7 +29,7 @@ func (e *execution) reserveCreditTransfer(ctx context.Context, transaction *iso2
 	getHold := e.findHold
 	if e.holds[newHoldKey(request.From, request.PaymentID)] == nil {
 		if outcome, err := e.Reserve(ctx, request); err != nil || outcome.Status != StatusConflict {
-			return translateOutcome(outcome, err)
+			return e.translateDebit(ctx, outcome, err)
 		}
 		getHold = e.GetHold
 	}
@@ -202,8 +202,13 @@ func (e *execution) buildReturnOf(ctx context.Context, transaction *iso20022.Tra
 // payReturn pays a transaction of an outgoing pacs.004.
 func (e *execution) payReturn(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error) {
 	r, defect, err := e.buildReturnOf(ctx, transaction)
-	if defect != nil || err != nil {
-		return newRejectedOutcome(defect), err
+	switch {
+	case err != nil:
+		return iso20022.Outcome{}, err
+	case defect != nil && r.Original == nil:
+		return e.explainMissingOriginal(ctx, r, defect)
+	case defect != nil:
+		return newRejectedOutcome(defect), nil
 	}
 	return translateOutcome(e.Return(ctx, ReturnRequest{
 		PaymentRequest: PaymentRequest{
@@ -213,6 +218,18 @@ func (e *execution) payReturn(ctx context.Context, transaction *iso20022.Transac
 		OriginalPaymentID: r.Original.ID, Reason: r.Reason,
 		Original: &Original{Amount: e.assets[transaction.Currency].formatAmount(r.Original.Amount), Reference: r.Original.Reference, MessageDigest: r.Original.MessageDigest},
 	}))
+}
+
+// explainMissingOriginal rejects r only if its original is a hold for r.From, which is then not settled. Otherwise, the
+// accounts file may have had another address for either party, with which an earlier request has made this return.
+func (e *execution) explainMissingOriginal(ctx context.Context, r client.Return, defect *iso20022.Reason) (iso20022.Outcome, error) {
+	outcome, err := e.GetHold(ctx, r.Payer, r.OriginalID)
+	if err == nil && outcome.Hold.Payee == r.From && outcome.Status != StatusSettled {
+		return newRejectedOutcome(defect), nil
+	} else if err != nil && !hasCode(err, CodeNotFound) {
+		return iso20022.Outcome{}, err
+	}
+	return explainUnknown(defect)
 }
 
 // checkReturn compares a transaction of an incoming pacs.004 with the ledger's record of the return.

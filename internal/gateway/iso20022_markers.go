@@ -2,125 +2,77 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
-const (
-	// maxMarkerBatch and maxConcurrentCancels bound the reads and the writes of the markers of one account.
-	maxMarkerBatch       = 64
-	maxConcurrentCancels = 512
-)
+// maxMarkerBatch bounds the markers of one read.
+const maxMarkerBatch = 64
 
-// markerState is what the ledger has of an iso20022.Marker.
-type markerState struct {
-	// openKeys are those of the marker that are still to be canceled.
-	openKeys               []protocol.IdempotencyKey
-	hasKeys, hasOtherValue bool
-}
-
-// markerStates are those of one paying account for one pain.001.
+// markerStates is what the ledger has of the markers of some transactions with one payer. A marker is
+// in every account that has registered its debtor, so two requests with different payers share at least one copy of it.
 type markerStates struct {
-	// byDebtor has the markers of the MsgId.
-	byDebtor map[string]markerState
-	// unscopedByDebtor is empty without a scope. A message with one also sets these markers, unless an
-	// earlier period has. An edited copy that omits the scope has other payment IDs, so only they stop it.
-	unscopedByDebtor   map[string]markerState
-	scope              markerState
-	isSentWithoutScope bool
+	// openKeys has, by debtor, the keys of the MsgId's marker that are still to be canceled.
+	openKeys map[string][]payment.AccountKey
+	// isReused has the debtors whose marker has the value of other transactions.
+	isReused map[string]bool
+	// hasContentKey has the accounts in which a request may have signed these transactions, under any MsgId.
+	hasContentKey map[protocol.Address]bool
 }
 
-// isSent reports whether a request may have signed transactions of the message.
-func (s markerStates) isSent() bool { return s.isSentWithoutScope || s.scope.hasKeys }
-
-func listDebtors(transactions []*iso20022.Transaction) []string {
-	debtors := map[string]bool{}
-	for _, transaction := range transactions {
-		debtors[transaction.Debtor] = true
-	}
-	return slices.Collect(maps.Keys(debtors))
-}
-
-// readMarkers reads the markers that concern transactions, which have one payer.
 func (e *execution) readMarkers(ctx context.Context, transactions []*iso20022.Transaction) (markerStates, error) {
-	account, debtors := transactions[0].Payer.Address, listDebtors(transactions)
-	markers := []iso20022.Marker{e.message.DeriveScopeMarker()}
-	for _, debtor := range debtors {
-		markers = append(markers, e.message.DeriveIDMarker(debtor))
-	}
-	if e.message.Scope != "" {
-		for _, debtor := range debtors {
-			markers = append(markers, e.message.DeriveUnscopedIDMarker(debtor))
-		}
-	}
-	var states []markerState
-	for batch := range slices.Chunk(markers, maxMarkerBatch) {
-		keys := make([]protocol.IdempotencyKey, len(batch)*keyed.RangeSize)
-		for index := range keys {
-			keys[index] = protocol.IdempotencyKey{Series: batch[index/keyed.RangeSize][0].Series, Index: uint64(index % keyed.RangeSize)}
-		}
-		statuses, err := e.ledger.GetKeyStatuses(ctx, account, keys)
-		if err != nil {
-			return markerStates{}, err
-		}
-		for markerIndex, marker := range batch {
-			var state markerState
-			for index := markerIndex * keyed.RangeSize; index < (markerIndex+1)*keyed.RangeSize; index++ {
-				if isOwn := slices.Contains(marker[:], keys[index]); statuses[index].Status != keyed.StatusOpen {
-					state.hasKeys, state.hasOtherValue = true, state.hasOtherValue || !isOwn
-				} else if isOwn {
-					state.openKeys = append(state.openKeys, keys[index])
-				}
+	states := markerStates{openKeys: map[string][]payment.AccountKey{}, isReused: map[string]bool{}, hasContentKey: map[protocol.Address]bool{}}
+	groups := groupTransactions(transactions, e.listOtherAccounts)
+	groups[transactions[0].Payer.Address] = transactions
+	for _, account := range sortAccounts(groups) {
+		for debtors := range slices.Chunk(listDebtors(groups[account]), maxMarkerBatch) {
+			if err := e.readMarkerBatch(ctx, account, debtors, states); err != nil {
+				return states, err
 			}
-			states = append(states, state)
+		}
+		content, err := e.ledger.GetKeyStatus(ctx, account, e.message.DeriveContentKey())
+		if err != nil {
+			return states, err
+		} else if content.Status != keyed.StatusOpen {
+			states.hasContentKey[account] = true
 		}
 	}
-	states[0].hasOtherValue = states[0].hasOtherValue || e.message.Scope == "" && states[0].hasKeys
-	content, err := e.ledger.GetKeyStatus(ctx, account, e.message.DeriveContentKey())
-	result := markerStates{
-		byDebtor: map[string]markerState{}, unscopedByDebtor: map[string]markerState{}, scope: states[0], isSentWithoutScope: content.Status != keyed.StatusOpen,
-	}
+	return states, nil
+}
+
+// readMarkerBatch adds the markers of debtors in account to states.
+func (e *execution) readMarkerBatch(ctx context.Context, account protocol.Address, debtors []string, states markerStates) error {
+	markers, keys := make([]iso20022.Marker, len(debtors)), make([]protocol.IdempotencyKey, len(debtors)*keyed.RangeSize)
 	for index, debtor := range debtors {
-		result.byDebtor[debtor] = states[index+1]
+		markers[index] = e.message.DeriveIDMarker(debtor)
 	}
-	for index, state := range states[1+len(debtors):] {
-		result.unscopedByDebtor[debtors[index]] = state
+	for index := range keys {
+		keys[index] = protocol.IdempotencyKey{Series: markers[index/keyed.RangeSize][0].Series, Index: uint64(index % keyed.RangeSize)}
 	}
-	return result, err
+	statuses, err := e.ledger.GetKeyStatuses(ctx, account, keys)
+	for index, status := range statuses {
+		debtor, isOwn := debtors[index/keyed.RangeSize], slices.Contains(markers[index/keyed.RangeSize][:], keys[index])
+		if isOpen := status.Status == keyed.StatusOpen; isOwn && isOpen {
+			states.openKeys[debtor] = append(states.openKeys[debtor], payment.AccountKey{Account: account, Key: keys[index]})
+		} else if !isOwn && !isOpen {
+			states.isReused[debtor] = true
+		}
+	}
+	return err
 }
 
-// findReuse returns why s forbids paying transaction, whose ID is open, or nil.
-func (s markerStates) findReuse(transaction *iso20022.Transaction) *iso20022.Reason {
-	switch {
-	case s.scope.hasOtherValue:
-		return reusedContentReason
-	case s.byDebtor[transaction.Debtor].hasOtherValue:
-		return reusedMessageIDReason
-	default:
-		return nil
-	}
-}
-
-// writeMarkers must precede every payment of due, which have one payer. It rejects
-// those that a concurrent request with an edited message or another scope may pay.
+// writeMarkers must precede every payment of due, which have one payer. It rejects those that a concurrent request with an edited message may pay.
 func (e *execution) writeMarkers(ctx context.Context, before markerStates, due []*iso20022.Transaction) error {
-	var keys []protocol.IdempotencyKey
-	if e.message.Scope != "" {
-		keys = slices.Clone(before.scope.openKeys)
-	} else if !before.isSentWithoutScope {
-		keys = append(keys, e.message.DeriveContentKey())
+	var keys []payment.AccountKey
+	if account := due[0].Payer.Address; !before.hasContentKey[account] {
+		keys = append(keys, payment.AccountKey{Account: account, Key: e.message.DeriveContentKey()})
 	}
 	for _, debtor := range listDebtors(due) {
-		keys = append(keys, before.byDebtor[debtor].openKeys...)
-		if unscoped := before.unscopedByDebtor[debtor]; !unscoped.hasOtherValue {
-			keys = append(keys, unscoped.openKeys...)
-		}
+		keys = append(keys, before.openKeys[debtor]...)
 	}
 	if len(keys) == 0 {
 		return nil
@@ -131,32 +83,11 @@ func (e *execution) writeMarkers(ctx context.Context, before markerStates, due [
 	after, err := e.readMarkers(ctx, due)
 	if err != nil {
 		return err
-	} else if e.message.Scope != "" && after.isSentWithoutScope != before.isSentWithoutScope {
-		return errSentWithoutScope
 	}
 	for _, transaction := range due {
-		if reason := after.findReuse(transaction); reason != nil {
-			transaction.Outcome = newRejectedOutcome(reason)
+		if after.isReused[transaction.Debtor] {
+			transaction.Outcome = reusedMessageIDOutcome
 		}
 	}
 	return nil
-}
-
-// cancelKeys cancels keys of transaction's payer.
-func (e *execution) cancelKeys(ctx context.Context, transaction *iso20022.Transaction, keys []protocol.IdempotencyKey) error {
-	account, asset := transaction.Payer.Address, e.assets[transaction.Currency].ID
-	cancels, cancelContext := errgroup.WithContext(ctx)
-	cancels.SetLimit(maxConcurrentCancels)
-	for _, key := range keys {
-		cancels.Go(func() error {
-			ctx, cancel := context.WithTimeout(cancelContext, e.config.RequestTimeout)
-			defer cancel()
-			_, err := e.ledger.CancelKeyFor(ctx, account, keyed.Cancel{Key: key, Asset: asset}, e.config.Accounts[account]...)
-			if err == nil {
-				e.recordAnswer()
-			}
-			return err
-		})
-	}
-	return cancels.Wait()
 }

@@ -14,10 +14,11 @@ var (
 	canceledOutcome    = newRejectedOutcome(iso20022.NewReason(iso20022.CodeCanceled,
 		"the payment has failed earlier or was canceled, so another attempt needs a new identifier"))
 	conflictOutcome = newRejectedOutcome(iso20022.NewReason(iso20022.CodeDuplicate,
-		"an earlier payment has this identity, and may be this one in another form: if this is a further payment, give it a new identifier, or its pain.001 a new scope"))
-	reusedMessageIDReason = iso20022.NewReason(iso20022.CodeDuplicateMessage,
-		"the MsgId was used for other transactions, so this may be a changed copy of a paid one: if it is not, send it under a new MsgId")
-	reusedContentReason = iso20022.NewReason(iso20022.CodeDuplicateMessage, "these transactions were sent with another scope, which may have paid this one: repeat them with that scope")
+		"an earlier payment has this UETR, TxId, RtrId or EndToEndId or, without one, these contents, and may be this one in another form: "+
+			"if this is a further payment, give it an unused identifier, and send it under a new MsgId without the transactions that are paid"))
+	reusedMessageIDOutcome = newRejectedOutcome(iso20022.NewReason(iso20022.CodeDuplicateMessage,
+		"the MsgId was used for other transactions, so this may be a changed copy of a paid one: if it is not, send it under a new MsgId"))
+	takenOverOutcome = newPendingOutcome("", "a request whose accounts file has another address for the payer may pay it: send the message again with that file")
 )
 
 // reasonCodes translates the Outcome.Reason of a failure.

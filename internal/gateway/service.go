@@ -58,7 +58,7 @@ func (c Config) AdjustClientConfig(settings *client.Config) {
 // and says nothing about other calls with the same payment ID.
 type Service struct {
 	config Config
-	ledger *client.Client
+	ledger ledgerClient
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -78,18 +78,23 @@ type Service struct {
 
 // NewService starts to follow the chain in the background, until Close. It needs no reachable node.
 func NewService(config Config) *Service {
+	s := newService(config, config.Ledger)
+	go s.followHead()
+	return s
+}
+
+func newService(config Config, ledger ledgerClient) *Service {
 	if config.RequestTimeout == 0 {
 		config.RequestTimeout = DefaultRequestTimeout
 	}
 	if config.MaxInFlight == 0 {
 		config.MaxInFlight = DefaultMaxInFlight
 	}
-	s := &Service{config: config, ledger: config.Ledger, messageSlots: semaphore.NewWeighted(int64(max(1, config.MaxInFlight/2)))}
+	s := &Service{config: config, ledger: ledger, messageSlots: semaphore.NewWeighted(int64(max(1, config.MaxInFlight/2)))}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.head.changed = make(chan struct{})
 	s.assets.Store(new(assetTable))
 	s.metrics = newMetrics(s)
-	go s.followHead()
 	return s
 }
 

@@ -17,7 +17,8 @@ import (
 
 // A transaction has three kinds of fields. Those of its payment ID tell payments apart. Those that are only in its digest
 // make it a conflict if they differ, which neither pays twice nor reports an unpaid payment as paid. All others may change
-// in a resent message. Nothing in this file may change once it is released, or a resent message would be paid again.
+// in a resent message. No payment ID of a pain.001 or a pacs.008 depends on the accounts file or on an option of the
+// request, because a caller that varied it would be paid again. Nothing in this file may change once it is released.
 
 // The prefixes of payment IDs. The ID of a payment with a UETR is that UETR.
 const (
@@ -26,9 +27,6 @@ const (
 	prefixInitiation    = "pain"
 	prefixReturn        = "RtrId"
 )
-
-// noScope is the first field of an ID that applyScope has not changed.
-const noScope = ""
 
 // hashFields is injective in the list of fields.
 func hashFields(fields ...string) protocol.Hash {
@@ -57,6 +55,9 @@ func deriveLegibleID(prefix, text string) string {
 func isProvided(identifier string) bool {
 	return !slices.Contains([]string{"", "NOTPROVIDED", "NOT PROVIDED", "NOT_PROVIDED", "NONREF", "N/A", "NA", "NONE", "-"}, strings.ToUpper(identifier))
 }
+
+// isScheduled reports whether day is more than a placeholder. Senders ask for the earliest execution with a constant such as 1999-01-01.
+func isScheduled(day string) bool { return day > "2000-01-01" }
 
 // SelectReference returns the ledger's reference of a payment: its EndToEndId, unless that is a placeholder.
 func (r References) SelectReference() string {
@@ -194,16 +195,6 @@ func numberRepetitions(set []*Transaction) {
 		transaction.Digest = hashFields(string(transaction.Digest[:]), string(setDigest[:]))
 		if index > 0 {
 			transaction.PaymentID, transaction.First = set[0].PaymentID+"-"+strconv.Itoa(index+1), set[0]
-		}
-	}
-}
-
-// applyScope gives each transaction of a pain.001 without a UETR the ID of scope. The digest stays, so that
-// the record of UnscopedID shows whether the same transaction was paid before its sender chose a scope.
-func applyScope(transactions []*Transaction, scope string) {
-	for _, transaction := range transactions {
-		if scope != noScope && transaction.UETR == "" {
-			transaction.UnscopedID, transaction.PaymentID = transaction.PaymentID, deriveHashedID(prefixInitiation, scope, transaction.PaymentID)
 		}
 	}
 }

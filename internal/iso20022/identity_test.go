@@ -2,7 +2,6 @@ package iso20022
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,15 +91,6 @@ func TestRepeatedIdentityIsNumberedIndependentlyOfTheOrder(t *testing.T) {
 	}
 }
 
-func TestScopeSeparatesAllButUETRs(t *testing.T) {
-	document := isotest.FormatPayments("M-1", testPayment, isotest.Payment{}, isotest.Payment{UETR: isotest.FormatUETR(1)})
-	scoped, err := ReadMessage(strings.NewReader(document), Options{Accounts: buildAccounts(t), Scope: "2027-02"})
-	require.NoError(t, err)
-	for index, expected := range []string{isDistinct, isDistinct, isRepetition} {
-		require.Equal(t, expected, compareTransactions(mustRead(t, document).Transactions[index], scoped.Transactions[index]))
-	}
-}
-
 func TestMarkerOfAMessageIDIgnoresOtherDebtors(t *testing.T) {
 	own := isotest.Batch{DebtorIBAN: isotest.PayeeIBAN, Payments: []isotest.Payment{testPayment}}
 	original := mustRead(t, isotest.FormatInitiation("M-1", own)).DeriveIDMarker(isotest.PayeeIBAN)
@@ -127,15 +117,13 @@ func TestIdentitiesAreFrozen(t *testing.T) {
 	for _, transaction := range append(initiation.Transactions, mustRead(t, messages[1]).Transactions[0], mustRead(t, messages[3]).Transactions[0]) {
 		actual += fmt.Sprintf("%s %.16s\n", transaction.PaymentID, transaction.Digest)
 	}
-	scoped, err := ReadMessage(strings.NewReader(messages[0]), Options{Accounts: buildAccounts(t), Scope: "2027-02"})
-	require.NoError(t, err)
-	actual += fmt.Sprintln(scoped.Transactions[0].PaymentID, scoped.DeriveScopeMarker()[3], scoped.DeriveIDMarker(isotest.PayerIBAN)[3])
+	actual += fmt.Sprintln(DeriveDebtorKey(initiation.Transactions[0].Debtor), DeriveDebtorKey(mustRead(t, messages[1]).Transactions[0].Debtor))
 	actual += fmt.Sprintln(mustRead(t, messages[3]).Transactions[0].Original.ReturnPaymentID, initiation.DeriveContentKey(), initiation.DeriveIDMarker(isotest.PayerIBAN)[3])
-	require.Equal(t, `pain-UCTBUQ5JPB6JRHMLVUMI3R 40d91dad2859bac5
-pain-XYF3JHNVABBJMHCNCT5CVM 1d60281f13124012
+	require.Equal(t, `pain-ZVQL5GCGRNJWE5VO3CZWX5 40d91dad2859bac5
+pain-AUFJVLJBTSU5DLY6ERSQS3 1d60281f13124012
 5ca1ab1e-0000-4000-8000-000000000001 caa89d6cf924ab37
 5ca1ab1e-0000-4000-8000-000000000001 dfc92481f5f70ce0
-pain-7A7EMWH6KYMN5W7XVRYEHZ 6da48c755fec672b6fa71470fa139136:218 b988593f8985e83d1bc0f789fc34b3c3:212
-RtrId-S6D3CXD63ASEMY7RPRDY4F ff2d78f856ce2c504e9e68f84b6cbd7a:0 6a2728430f20eb8246752d4c92fa85fc:212
+4f76735a5b28fb73afe4db9bfd244b02:0 7cd145ba8a66eb1f39602b952336ba9f:0
+RtrId-S6D3CXD63ASEMY7RPRDY4F 2e46147a9911bc2677519a1d1fcea97c:0 b6585f8ea3b76ddd882a34a0d4fd5fb7:194
 `, actual)
 }

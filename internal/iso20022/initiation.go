@@ -103,10 +103,13 @@ func (r *messageReader) readInitiation(source *element, batch *batchContext) *Tr
 	case transaction.UETR != "":
 		transaction.PaymentID = transaction.UETR
 	case isProvided(transaction.EndToEndID):
-		transaction.PaymentID = deriveHashedID(prefixInitiation, noScope, batch.debtor, creditor, strings.ToUpper(transaction.EndToEndID))
+		transaction.PaymentID = deriveHashedID(prefixInitiation, batch.debtor, creditor, strings.ToUpper(transaction.EndToEndID))
 		fields = append(fields, batch.day, transaction.InstructionID)
+		if !isScheduled(batch.day) { // Only the MsgId then tells next month's equal payment from a repetition.
+			fields = append(fields, r.message.ID)
+		}
 	default:
-		transaction.PaymentID = deriveHashedID(prefixInitiation, noScope, batch.debtor, creditor,
+		transaction.PaymentID = deriveHashedID(prefixInitiation, batch.debtor, creditor,
 			batch.day, transaction.Amount, transaction.Currency, r.findElement(source, "RmtInf").computeDigest())
 		fields = append(fields, batch.day, transaction.InstructionID, batch.ID, r.message.ID)
 	}

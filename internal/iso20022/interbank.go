@@ -121,13 +121,18 @@ var hopElements = []string{"PmtId", "InstgAgt", "InstdAgt", "IntrBkSttlmDt", "St
 
 func (r *messageReader) readCreditTransfer(source *element, instructing, instructed []string) *Transaction {
 	transaction := &Transaction{References: r.readReferences(r.findElement(source, "PmtId"), "")}
-	payeeDefect := r.identifyPayment(transaction, slices.Concat(instructing, r.listChain(source, "Dbtr")),
+	payers := slices.Concat(instructing, r.listChain(source, "Dbtr"))
+	transaction.Debtor = cmp.Or(payers...)
+	payeeDefect := r.identifyPayment(transaction, payers,
 		slices.Concat(instructed, r.listAgents(r.findElement(source, "IntrmyAgt1")), r.listChain(source, "Cdtr")))
 	transaction.Defect = cmp.Or(transaction.Defect, payeeDefect)
 	day := r.readSettlement(source, "IntrBkSttlmAmt", transaction)
 	fields := []string{string(TypeCreditTransfer), transaction.EndToEndID, transaction.TransactionID}
 	if transaction.UETR == "" { // Other identifiers are unique only for some time.
 		fields = append(fields, day)
+		if day == "" && transaction.Defect == nil {
+			transaction.Defect = NewReason(CodeFormat, "the transaction needs an IntrBkSttlmDt or a UETR, or a later payment with its identifier would count as a repetition")
+		}
 	}
 	if transaction.UETR == "" && !isProvided(transaction.TransactionID) {
 		fields = append(fields, transaction.InstructionID)

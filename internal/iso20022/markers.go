@@ -25,28 +25,18 @@ func newMarker(name, value protocol.Hash) (marker Marker) {
 
 // DeriveIDMarker returns the marker that binds m.ID to m's transactions. The customers of one bank
 // may share its account and choose their MsgIds independently, so each Transaction.Debtor has its own.
-func (m *Message) DeriveIDMarker(debtor string) Marker { return m.deriveIDMarkerIn(m.Scope, debtor) }
-
-// DeriveUnscopedIDMarker returns the ID marker that m would have without its scope.
-func (m *Message) DeriveUnscopedIDMarker(debtor string) Marker { return m.deriveIDMarkerIn("", debtor) }
-
-func (m *Message) deriveIDMarkerIn(scope, debtor string) Marker {
-	return newMarker(hashFields("MsgId", scope, debtor, m.ID), m.contentDigest)
+func (m *Message) DeriveIDMarker(debtor string) Marker {
+	return newMarker(hashFields("MsgId", debtor, m.ID), m.contentDigest)
 }
 
-// DeriveScopeMarker returns the marker that binds m's transactions to m.Scope. A message without a scope only reads it.
-func (m *Message) DeriveScopeMarker() Marker {
-	return newMarker(hashFields("scope", string(m.contentDigest[:])), hashFields(m.Scope))
-}
-
-// DeriveContentKey returns the key whose cancel records that m's transactions have been sent without a scope.
+// DeriveContentKey returns the key whose cancel records that a request may have signed m's transactions.
 func (m *Message) DeriveContentKey() protocol.IdempotencyKey {
 	hash := hashFields("content", string(m.contentDigest[:]))
 	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
 }
 
-// DeriveAliasKey returns the key whose cancel records that t.UnscopedID replaces the scoped t.PaymentID.
-func (t *Transaction) DeriveAliasKey() protocol.IdempotencyKey {
-	hash := hashFields("alias", t.PaymentID)
+// DeriveDebtorKey returns the key whose cancel records that an account pays for a Transaction.Debtor.
+func DeriveDebtorKey(debtor string) protocol.IdempotencyKey {
+	hash := hashFields("debtor", debtor)
 	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
 }

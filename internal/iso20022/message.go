@@ -33,9 +33,7 @@ type Message struct {
 	Transactions []*Transaction
 	// Rejection is set if the message as a whole is invalid. It then has no transactions.
 	Rejection *Reason
-	// Scope is that of Options.
-	Scope string
-	// contentDigest covers the transactions of a pain.001 in any order, and not Scope.
+	// contentDigest covers the transactions of a pain.001 in any order.
 	contentDigest protocol.Hash
 }
 
@@ -73,9 +71,7 @@ type Transaction struct {
 	References
 	// PaymentID is the ledger's ID of the payment that References identify, or "" if they identify none.
 	PaymentID string
-	// UnscopedID is what PaymentID would be without Message.Scope, or "" if that is the same.
-	UnscopedID string
-	// Debtor identifies the debtor's account in a pain.001.
+	// Debtor is the message's own name for the payer: the debtor's account in a pain.001, and the first agent or account in a pacs.008.
 	Debtor string
 	// Payer and Payee are nil if Accounts lacks them. In a pacs.004, they are those of the original payment.
 	Payer, Payee *Party

@@ -27,8 +27,6 @@ var (
 // Options are what a message does not state.
 type Options struct {
 	Accounts *Accounts
-	// Scope is a part of the payment IDs of a pain.001, except UETRs. A sender that reuses identifiers gives each period its own.
-	Scope string
 	// Size is the length of the input, or 0 if it is unknown.
 	Size int64
 	// ReserveMemory is optional, and gets each increase of the estimated memory of the message. Its error ends the read.
@@ -49,7 +47,7 @@ type messageReader struct {
 // ReadMessage reads the one message of a document, which may have any envelope. An invalid message
 // gives an error, and a Message whose Rejection explains it. The error may wrap ErrTooLarge.
 func ReadMessage(input io.Reader, options Options) (*Message, error) {
-	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{Scope: options.Scope}}
+	r := &messageReader{scanner: newScanner(input), fieldReader: fieldReader{zone: time.UTC}, options: options, message: &Message{}}
 	r.reserveMemory = options.ReserveMemory
 	if options.Size > MaxMessageSize {
 		r.source.refusal = errMessageTooLarge
@@ -225,7 +223,6 @@ func (r *messageReader) separateRepetitions() {
 				numberRepetitions(set)
 			}
 		})
-		applyScope(transactions, r.options.Scope)
 	case TypeCreditTransfer, TypeStatusReport:
 		visitRepetitions(transactions, getPaymentID, rejectRepetitions)
 	case TypeReturn:

@@ -12,21 +12,21 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/iso20022/isotest"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
 func TestISO20022ChangedMessages(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
-	p.runWithBanks("scopes", 10, checkChangedScopes)
+	p.runWithBanks("reused EndToEndId", 10, checkReusedEndToEndID)
 	p.runWithBanks("edited copies at once", 12, checkConcurrentEdits)
 	p.runWithBanks("debtors", 14, checkChangedDebtors)
 	p.runWithBanks("partly funded file", 16, checkPartlyFundedFile)
 	p.runWithBanks("status of another message", 18, checkStatusOfAnotherMessage)
-	p.runWithBanks("edit within a scope", 20, checkEditWithinScope)
-	p.runWithBanks("defect within a scope", 22, checkDefectWithinScope)
-	p.runWithBanks("edit without its scope", 24, checkEditWithoutScope)
+	p.runWithBanks("changed row of the payer", 20, checkChangedPayerRow)
 }
 
 func formatSalaries(messageID, date string, endToEndIDs ...string) string {
@@ -37,56 +37,51 @@ func formatSalaries(messageID, date string, endToEndIDs ...string) string {
 	return isotest.FormatInitiation(messageID, batch)
 }
 
-func checkChangedScopes(t *testing.T, banks *bankPair) {
+func checkReusedEndToEndID(t *testing.T, banks *bankPair) {
 	payer := banks.startGateway("payer", "")
 	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-01-31", "E-1"), "ACSC")
 	february := formatSalaries("M-2", "2025-02-28", "E-1", "E-2", "E-3", "E-3")
-	require.Contains(t, payer.requireStatuses("outgoing", february, "RJCT AM05", "ACSC", "ACSC", "ACSC"), "scope")
+	require.Contains(t, payer.requireStatuses("outgoing", february, "RJCT AM05", "ACSC", "ACSC", "ACSC"), "unused identifier")
+	payer.requireStatuses("outgoing", formatSalaries("M-3", "2025-02-27", "E-1", "E-2"), "RJCT AM05", "RJCT AM05")
+	payer.requireStatuses("outgoing", formatSalaries("M-2", "2025-02-28", "E-1/02", "E-2/02"), "RJCT DU01", "RJCT DU01")
 	for range 2 {
-		payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC", "ACSC", "ACSC", "ACSC")
+		payer.requireStatuses("outgoing", formatSalaries("M-4", "2025-02-28", "E-1/02"), "ACSC")
 		banks.requireReceived(50_00)
 	}
-	march := formatSalaries("M-3", "2025-03-31", "E-1", "E-4")
-	payer.requireStatuses("outgoing?id_scope=2025-03", march, "ACSC", "ACSC")
-	payer.requireStatuses("outgoing", march, "RJCT AM05", "RJCT DU01")
-	payer.requireStatuses("outgoing?id_scope=March", march, "RJCT DU01", "RJCT DU01")
-	payer.requireStatuses("outgoing?id_scope=2025-03", march, "ACSC", "ACSC")
-	banks.requireReceived(70_00)
 }
 
-// checkEditWithinScope changes the date of a transaction that a request with the same scope has reported as paid under its unscoped ID.
-func checkEditWithinScope(_ *testing.T, banks *bankPair) {
-	payer := banks.startGateway("payer", "")
-	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-01-31", "E-1"), "ACSC")
-	february := formatSalaries("M-2", "2025-02-28", "E-1", "E-2")
-	payer.requireStatuses("outgoing", february, "RJCT AM05", "ACSC")
-	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC", "ACSC")
-	payer.requireStatuses("outgoing?id_scope=2025-02", formatSalaries("M-3", "2025-02-27", "E-1", "E-2"), "RJCT AM05", "RJCT AM05")
-	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC", "ACSC")
+func checkChangedPayerRow(t *testing.T, banks *bankPair) {
+	const newAccountIndex = 22
+	newAddress, newKey := deriveAddress(newAccountIndex), "--key "+banks.name+".new"
+	require.NoError(t, keyfile.Create(banks.getPath(banks.name+".new"), loadgen.DeriveKey(newAccountIndex)))
+	stale, payee := banks.startGateway("payer", ""), banks.startGateway("payee", "")
+	held, unfunded := isotest.Payment{TransactionID: "T-1"}, isotest.Payment{TransactionID: "T-2", Amount: "9995"}
+	file, transfer, refund := formatSalaries("M-1", "2025-01-31", "E-1", ""), isotest.FormatCreditTransfer("M-2", held), isotest.FormatReturn("M-3", "R-1", held)
+	stale.requireStatuses("outgoing", file, "ACSC", "ACSC")
+	stale.requireStatuses("outgoing", transfer, "ACSP")
+	stale.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-4", unfunded), "RJCT AM04")
+	payee.requireStatuses("outgoing", isotest.FormatStatus("ACCP", "", held), "ACSC")
+	payee.requireStatuses("outgoing", refund, "ACSC")
+
+	banks.writeFile("csv", strings.ReplaceAll(banks.readFile("csv"), banks.payerAddress.String(), newAddress.String()))
+	payer := banks.startGateway("payer", newKey)
+	payer.requireStatuses("outgoing", file, "ACSC", "ACSC")
+	require.Equal(t, []string{"ACSC", "ACSC"}, banks.payFile(0, file, newKey))
+	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-01-30", ""), "RJCT DU01")
+	payer.requireStatuses("outgoing", transfer, "ACSC")
+	payer.requireStatuses("outgoing", isotest.FormatCreditTransfer("M-4", unfunded), "RJCT DS02")
+	banks.startGateway("payee", "").requireStatuses("outgoing", refund, "PDNG NOOR")
+	require.Equal(t, "1000000", banks.getUnits(newAddress, 0))
+
+	for document, expected := range map[string]string{
+		formatSalaries("M-5", "2025-02-28", "E-2"): "ACSC", isotest.FormatCreditTransfer("M-6", isotest.Payment{TransactionID: "T-3"}): "ACSP",
+	} {
+		payer.requireStatuses("outgoing", document, expected)
+		stale.requireStatuses("outgoing", document, "PDNG")
+	}
+	require.Equal(t, "998000", banks.getUnits(newAddress, 0))
+	require.Equal(t, "998000", banks.getUnits(banks.payerAddress, 0))
 	banks.requireReceived(30_00)
-	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-4", "2025-03-31", "E-1", "E-2"), "ACSC", "ACSC")
-	banks.requireReceived(50_00)
-}
-
-func checkEditWithoutScope(_ *testing.T, banks *bankPair) {
-	payer := banks.startGateway("payer", "")
-	february := formatSalaries("M-1", "2025-02-28", "E-1")
-	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC")
-	payer.requireStatuses("outgoing", formatSalaries("M-1", "2025-02-28", "E-1", "E-2"), "RJCT DU01", "RJCT DU01")
-	payer.requireStatuses("outgoing?id_scope=2025-02", february, "ACSC")
-	banks.requireReceived(10_00)
-	payer.requireStatuses("outgoing?id_scope=2025-03", formatSalaries("M-1", "2025-03-31", "E-1"), "ACSC")
-	banks.requireReceived(20_00)
-}
-
-func checkDefectWithinScope(_ *testing.T, banks *bankPair) {
-	const laterIBAN = "NL00BANK0000000001"
-	file, stale := isotest.FormatPayments("M-1", isotest.Payment{EndToEndID: "A", CreditorIBAN: laterIBAN}), banks.startGateway("payer", "")
-	stale.requireStatuses("outgoing?id_scope=2025-02", file, "RJCT AC03")
-	banks.writeFile("csv", fmt.Sprintf("%s%s;%s\r\n", banks.readFile("csv"), laterIBAN, banks.payeeAddress))
-	banks.startGateway("payer", "").requireStatuses("outgoing", file, "ACSC")
-	stale.requireStatuses("outgoing?id_scope=2025-02", file, "PDNG AC03")
-	banks.requireReceived(10_00)
 }
 
 func checkConcurrentEdits(t *testing.T, banks *bankPair) {

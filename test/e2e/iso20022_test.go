@@ -320,8 +320,9 @@ func checkResentFiles(t *testing.T, banks *bankPair) {
 	nextMonth := strings.Replace(file, "2025-03-03</Dt>", "2025-04-03</Dt>", 1)
 	require.Equal(t, []string{"RJCT AM05", "RJCT DU01", "RJCT DU01", "RJCT AM05", "RJCT AM05"}, banks.payFile(exitCodeConflict, nextMonth, ""))
 	banks.requireReceived(17_00)
+	nextMonth = strings.NewReplacer("M-1", "M-3", "INV-1", "INV-1/04", "SALARY", "SALARY/04").Replace(nextMonth)
 	for range 2 {
-		require.Equal(t, paid, banks.payFile(0, nextMonth, "--id-scope 2025-04"))
+		require.Equal(t, paid, banks.payFile(0, nextMonth, ""))
 	}
 	banks.requireReceived(34_00)
 }

@@ -25,7 +25,7 @@ const (
 
 func (s *Server) listMessageRoutes() []route {
 	return []route{
-		{method: http.MethodPost, path: "/v1/iso20022/outgoing", scopes: credentials.ScopeSubmit, parameters: []string{"duration_ms", "id_scope"}, handle: s.serveOutgoingMessage},
+		{method: http.MethodPost, path: "/v1/iso20022/outgoing", scopes: credentials.ScopeSubmit, parameters: []string{"duration_ms"}, handle: s.serveOutgoingMessage},
 		{method: http.MethodPost, path: "/v1/iso20022/incoming", scopes: readScopes, handle: s.serveIncomingMessage},
 		{method: http.MethodGet, path: "/v1/iso20022/camt.053", scopes: readScopes, parameters: []string{"account", "asset", "since", "until"}, handle: s.serveCashStatement},
 		{method: http.MethodGet, path: "/v1/iso20022/camt.054", scopes: readScopes, parameters: []string{"account", "cursor", "limit", "wait_ms"}, handle: s.serveNotification},
@@ -102,7 +102,7 @@ func (s *Server) serveMessage(w http.ResponseWriter, r *request, options gateway
 	body := &messageBody{input: r.Body, controller: http.NewResponseController(w), memory: s.messageMemory}
 	defer body.releaseMemory()
 	message, err := iso20022.ReadMessage(body, iso20022.Options{
-		Accounts: s.identifiers, Scope: r.query.Get("id_scope"), Size: r.ContentLength, ReserveMemory: body.reserveMemory,
+		Accounts: s.identifiers, Size: r.ContentLength, ReserveMemory: body.reserveMemory,
 	})
 	status := http.StatusOK
 	if err != nil {

@@ -146,7 +146,6 @@ paths:
         pacs.028 reads a status. A repetition moves nothing twice. Never send another bank's message here.
       parameters:
         - {name: duration_ms, in: query, schema: {type: integer, format: int64, minimum: 1000, maximum: 2592000000, default: 3600000}, description: The lifetime of the holds of a pacs.008.}
-        - {name: id_scope, in: query, schema: {type: string}, description: "A label, such as the month, that makes a reused EndToEndId of a pain.001 a new payment. A repetition must have the same."}
       requestBody: &messageBody {required: true, content: {application/xml: {schema: {type: string, format: binary}}}}
       responses: &reportResponses
         "200": {description: "A pain.002 for a pain.001, and otherwise a pacs.002. Decide by the TxSts of each transaction.", content: &xmlContent {application/xml: {schema: {type: string, format: binary}}}}
