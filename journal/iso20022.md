@@ -106,6 +106,6 @@ Another run of the first row refused all eight: a message could fail before one 
 
 - pacs.004 has no batched reads, and was not timed in bulk.
 - A status names a payment only by the first of UETR, `TxId` and `EndToEndId` that the payment has. A search of the statement by reference could resolve the others.
-- A pain.001.001.03 gets a pain.002.001.10, because no schema of version 3 was at hand to validate against.
+- Versions 4 to 8 of pain.001 get a pain.002.001.10. The pain.002.001.03 for version 3 was validated against the schema in the repository phoughton/pyiso20022.
 - All three public camt.053 samples have `LglSeqNb`, which needs a counter.
 - Account numbers and clearing member IDs share one column of the accounts file, so a number that equals a member ID selects that member.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -15,7 +16,9 @@ const (
 	maxReasonTextLength      = 105
 	maxAccountNumberLength   = 34
 	definitionCustomerStatus = "pain.002.001.10"
-	definitionStatusReport   = "pacs.002.001.10"
+	// definitionCustomerStatus2009 answers version 3 of pain.001. Of the elements that a report has, it lacks only OrgnlUETR.
+	definitionCustomerStatus2009 = "pain.002.001.03"
+	definitionStatusReport       = "pacs.002.001.10"
 )
 
 // WriteReport writes the outcomes of m: a pain.002 for a pain.001, and a pacs.002 for any other message.
@@ -23,15 +26,23 @@ func WriteReport(output io.Writer, m *Message, now time.Time) error {
 	if m.Type != TypeInitiation {
 		return writeInterbankReport(output, m, now)
 	}
-	w := beginDocument(output, definitionCustomerStatus, "CstmrPmtStsRpt", now)
+	definition := definitionCustomerStatus
+	if strings.HasSuffix(m.Definition, ".03") {
+		definition = definitionCustomerStatus2009
+	}
+	w := beginDocument(output, definition, "CstmrPmtStsRpt", now)
 	w.writeGroupStatus(m)
 	for _, batch := range m.Batches {
 		w.writeElement("OrgnlPmtInfAndSts", func() {
 			w.writeValue("OrgnlPmtInfId", cmp.Or(batch.ID, placeholder))
 			w.writeValue("PmtInfSts", string(combineStatuses(CountStatuses(batch.Transactions))))
 			for _, transaction := range batch.Transactions {
+				references := References{InstructionID: transaction.InstructionID, EndToEndID: transaction.EndToEndID}
+				if definition == definitionCustomerStatus {
+					references.UETR = transaction.UETR
+				}
 				w.writeElement("TxInfAndSts", func() {
-					w.writeStatus(transaction.References, transaction.Outcome)
+					w.writeStatus(references, transaction.Outcome)
 					w.writeLedgerID(transaction.PaymentID)
 					if transaction.fitsSchema() {
 						w.writeElement("OrgnlTxRef/Amt", func() { w.writeMoney("InstdAmt", transaction.Money) })
@@ -47,7 +58,7 @@ func WriteReport(output io.Writer, m *Message, now time.Time) error {
 func IsCustomerReport(input io.Reader) bool {
 	const maxPrologSize = 256
 	start, _ := io.ReadAll(io.LimitReader(input, maxPrologSize))
-	return bytes.Contains(start, []byte(definitionCustomerStatus))
+	return bytes.Contains(start, []byte(definitionCustomerStatus)) || bytes.Contains(start, []byte(definitionCustomerStatus2009))
 }
 
 // combineStatuses returns the status of a group. StatusMixed means that some are accepted, so it must not hide an unknown outcome.

@@ -30,6 +30,24 @@ func TestReportKeepsTextAsText(t *testing.T) {
 	}
 }
 
+func TestReportHasTheVersionOfItsInitiation(t *testing.T) {
+	document := isotest.FormatPayments("M-1", isotest.Payment{InstructionID: "I-1", UETR: isotest.FormatUETR(1)}, isotest.Payment{}, isotest.Payment{})
+	for definition, expected := range map[string]string{
+		"pain.001.001.03": "pain.002.001.03", "pain.001.003.03": "pain.002.001.03", "pain.001.001.03.ch.02": "pain.002.001.03", "pain.001.001.09": "pain.002.001.10",
+	} {
+		message := mustRead(t, replaceText(t, document, "pain.001.001.09", definition))
+		message.Transactions[0].Outcome, message.Transactions[1].Outcome = Outcome{StatusSettled, ReasonPaidEarlier}, Outcome{StatusRejected, NewReason(CodeDuplicate, "text")}
+		report, rejection := formatReport(t, message), formatReport(t, message.Reject(CodeFormat, ErrTooLarge))
+		require.Equal(t, []string{"ACSC", "RJCT AM05", "PDNG"}, isotest.ListStatuses(t, report))
+		require.Empty(t, isotest.ListStatuses(t, rejection))
+		require.Equal(t, expected == "pain.002.001.10", strings.Contains(report, "OrgnlUETR"))
+		for _, output := range []string{report, rejection} {
+			require.Contains(t, output, `xsd:`+expected+`"`)
+			require.True(t, IsCustomerReport(strings.NewReader(output)))
+		}
+	}
+}
+
 func TestGroupIsPendingWhileAnyOutcomeIsUnknown(t *testing.T) {
 	for expected, statuses := range map[Status][2]Status{
 		StatusSettled: {StatusSettled, StatusSettled}, StatusRejected: {StatusRejected, StatusRejected},

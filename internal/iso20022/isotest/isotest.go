@@ -19,6 +19,9 @@ import (
 // DirectoryVariable names the directory of `make check-iso20022`, which has the subdirectories schemas and samples.
 const DirectoryVariable = "NEROVA_ISO20022_DIRECTORY"
 
+// optionalDefinition is the only one whose schema that directory may lack.
+const optionalDefinition = "pain.002.001.03"
+
 // The banks and accounts of the messages.
 const (
 	PayerBIC  = "ALFADEFF"
@@ -159,7 +162,12 @@ func RequireValid(t testing.TB, document string) {
 	if directory == "" {
 		return
 	}
-	command := exec.CommandContext(t.Context(), "xmllint", "--nonet", "--noout", "--schema", filepath.Join(directory, "schemas", definition[1]+".xsd"), "-")
+	schema := filepath.Join(directory, "schemas", definition[1]+".xsd")
+	if _, err := os.Stat(schema); err != nil && definition[1] == optionalDefinition {
+		t.Logf("a %s is not validated: %v", optionalDefinition, err)
+		return
+	}
+	command := exec.CommandContext(t.Context(), "xmllint", "--nonet", "--noout", "--schema", schema, "-")
 	command.Stdin = strings.NewReader(document)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s\n%.5000s", output, document)
