@@ -15,6 +15,7 @@ import (
 
 	"nerova.example/ledger/internal/iso20022"
 	"nerova.example/ledger/internal/iso20022/isotest"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
@@ -255,5 +256,14 @@ func TestCreditTransferWithoutADateNeedsAUETR(t *testing.T) {
 		m.requireStatuses(oldRow, dated, "ACSP", "ACSP")
 		m.requireStatuses(oldRow, undated, "PDNG FF01", "ACSP")
 		require.Len(t, m.debits, 2)
+	})
+}
+
+func TestResendWithOnlyTheNewAccountPaysNothingAgain(t *testing.T) {
+	runMessageTest(t, func(t *testing.T, m *messageTest) {
+		file := formatSalaries("M-1", "2025-01-31", "E-1")
+		m.requireStatuses(staleGateway, file, "ACSC")
+		m.finishRequest(m.startRequest(gatewaySetup{payer: newAccount, accounts: []protocol.Address{newAccount}}, file))
+		knownissue.ExpectFailure(t, "paid from both accounts", func(t require.TestingT) { require.Len(t, m.debits, 1, "paid from both accounts") })
 	})
 }

@@ -270,6 +270,7 @@ func checkInterbankRefusals(t *testing.T, banks *bankPair) {
 		expectedStatus                int
 	}{
 		{"incoming", isotest.FormatPayments("M-3", isotest.Payment{}), "cannot be an incoming message", http.StatusBadRequest},
+		{"outgoing?id_scope=2025-02", isotest.FormatPayments("M-3", isotest.Payment{}), "id_scope", http.StatusBadRequest},
 		{"outgoing?duration_ms=0", transfer, "duration_ms is 0", http.StatusBadRequest},
 		{"outgoing", strings.Replace(transfer, "<Document", "<!DOCTYPE d><Document", 1), "has a DTD", http.StatusBadRequest},
 		{"outgoing", strings.Replace(transfer, "Zoé", strings.Repeat("x", 8<<20), 1), "too large", http.StatusRequestEntityTooLarge},
