@@ -26,7 +26,7 @@ func newUpgradeCheckCommand() *cobra.Command {
 		Long: "Run this with the binary that is about to replace the running one, whether newer or older.\n" +
 			"It loads the node's configuration, compares rules digests, and re-executes blocks as they commit.\n" +
 			"It checks the disk space and warns of missing archives. State comes as proofs over admin.sock, and the command writes nothing.",
-		Example: "  bin/nerova-2 upgrade check --home alpha",
+		Example: "  bin/nerova-6 upgrade check --home alpha",
 		Args:    cobra.NoArgs,
 	}
 	home := addHomeFlag(command)
