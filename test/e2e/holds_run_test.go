@@ -60,9 +60,13 @@ func TestRunReservesThroughTheActivationOfHolds(t *testing.T) {
 	for index := range plan.Validators {
 		plan.Events = append(plan.Events, newUpgrade(int64(500+1500*index), latestRelease, index))
 	}
-	workload := newHoldWorkload(18_000)
+	workload := newHoldWorkload(waitTimeout.Milliseconds())
 	workload.PaymentIDShare = 0
-	result := runScenario(t, plan, writeTrace(t, workload))
+	run := startCheckedRun(t, plan, writeTrace(t, workload))
+	run.waitForVersion(latestRelease)
+	run.waitForBlocks(44)
+	result := run.collectResult()
+	require.Empty(t, result.Violations)
 	requireAllVotingOnLatestRelease(t, result.Report)
 	requireHoldAnswers(t, result.history, "reserve feature_not_active", "reserve succeeded", "settle succeeded", "return succeeded")
 	require.False(t, slices.ContainsFunc(result.history, func(record loadgen.HistoryRecord) bool { return record.Code == protocol.ResultNotMigrated.String() }))

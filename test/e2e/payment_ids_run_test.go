@@ -129,13 +129,14 @@ func TestRunPaysRecordsOnceThroughFaultsAndPruning(t *testing.T) {
 
 // The faults occur before and after the activation, and the accounts migrate by themselves.
 // IDs that were paid or canceled with keys are repeated with records.
+// The activation needs every validator, and so the 14 s without faults on a slow machine.
 func TestRunPaysIDsOnceThroughFaultsAndTheActivationOfRecords(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(4, previousRelease, slices.Concat(listPaymentFaults(7000), listPaymentFaults(17_000))...)
+	plan := newFastScenario(4, previousRelease, slices.Concat(listPaymentFaults(7000), listPaymentFaults(27_000))...)
 	for index := range plan.Validators {
 		plan.Events = slices.Insert(plan.Events, index, newUpgrade(int64(1000+1500*index), latestRelease, index))
 	}
-	result := runScenario(t, plan, writePaymentIDTrace(t, 24_000, (protocol.DefaultPaymentRetentionMs-4000)*time.Millisecond))
+	result := runScenario(t, plan, writePaymentIDTrace(t, 34_000, (protocol.DefaultPaymentRetentionMs-4000)*time.Millisecond))
 	requireAllVotingOnLatestRelease(t, result.Report)
 	requirePaymentAnswers(t, result.history, append([]string{"pay key_consumed paid", "pay key_consumed conflict", "pay too_old unknown"}, paymentRecordAnswers...)...)
 }

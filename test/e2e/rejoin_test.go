@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
@@ -151,11 +152,16 @@ func TestLaggingValidatorWithFullPoolCatchesUp(t *testing.T) {
 	network.startUnderLoad()
 	network.applyAction(scenario.Start, returning)
 	network.waitUntilVoting(returning)
+	// A client that has seen the node down would prefer the others until its next heartbeat.
+	ledger, err := network.NewClient()
+	require.NoError(t, err)
+	waitForNodeStatus(t, ledger, returning, (*nerovav1.GetStatusResponse).GetIsCurrent)
+	require.NoError(t, ledger.Connect(t.Context()))
 	// The node admits for a few seconds after it is cut off.
 	network.applyAction(scenario.Partition, returning)
 	outcomes := make(chan error, pendingCount)
 	for _, payment := range payments {
-		network.client.SubmitAsync(t.Context(), payment, func(_ *protocol.Receipt, err error) { outcomes <- err }, client.WithEndpoint(returning))
+		ledger.SubmitAsync(t.Context(), payment, func(_ *protocol.Receipt, err error) { outcomes <- err }, client.WithEndpoint(returning))
 	}
 	waitUntil(t, func() bool {
 		status, err := network.client.GetStatus(t.Context(), returning)

@@ -37,7 +37,10 @@ func TestEveryValidatorUpgradesThroughItsStandby(t *testing.T) {
 		event.Release = latestRelease
 		plan.Standbys, plan.Events = append(plan.Standbys, index), append(plan.Events, event)
 	}
-	result := runScenario(t, plan, writeTrace(t, newWorkload(4, 16_000, 100)))
+	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(4, waitTimeout.Milliseconds(), 100)))
+	run.waitForVersion(latestRelease)
+	run.waitForBlocks(24)
+	result := run.requirePromises()
 
 	requireEveryPaymentSettled(t, result)
 	require.EqualValues(t, latestRelease, result.Blocks[len(result.Blocks)-1].ProtocolVersion)
