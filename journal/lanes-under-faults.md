@@ -63,7 +63,22 @@ Two further changes have no effect on those seeds. An origin counts both blocks 
 | Round trips grow by 800 ms | 3 to 18% refused on 40 of 40 | Up to 1.5% on 10 of 40 | The same allowance, and jitter no longer counts as queueing |
 | An owner feeds long chains | 3.3 failed heights in a run | 0.3 | Gaps go to the last supplier. A delayed block suffices for a suspicion, and origins avoid suspects |
 | A needed link of 1 Mbit/s | Typically 90 tx/s in the worst 20 s | 30 to 330 | A leaderless block lowers the limit of the lanes, and does not count toward sending again |
-| A needed link of 2 Mbit/s | Heights fail 10 s after a burst on 1 of 48 seeds | **On 9 of 32** | Worse. Switching off any one change does not undo it |
+| A needed link of 2 Mbit/s | Heights fail 10 s after a burst on 1 of 48 seeds | On 9 of 32, and later on none of 200 | [No request for a batch that is still queued](#requests-for-queued-batches) |
+
+## Requests for queued batches
+
+The regression at 2 Mbit/s was real: on seeds 0 to 95, `TestBlocksAdaptToTheSlowLinkOfANeededValidator` failed once at 3ecd1b5f and 30 times at 08305f49. On 36 seeds it failed twice before 7368bf4e, and nine times with it.
+
+In the trace of seed 9, origins now admit the whole burst, of which they had refused a tenth. That backlog outlasts a term, and the next owner cuts 80 batches in 0.7 s. The slow validator requested 45 of them 240 ms after the proposal, although they were queued on its own link, and most of them twice more. It received 668 copies of batches, against 442 before, and a block of 869 transactions failed behind them 4 s later. The measured queueing did not delay those requests. We infer that it was low because it is the least delay of the lanes of a region, and a lane that opens during congestion takes that for its empty path.
+
+| Option | Verdict |
+|---|---|
+| Refuse more again | It would undo the gains above, and hide the duplicates |
+| Delay requests by the lane's own transit time | An owner can falsify its stamps, and delay every pull by 1.5 s. Not built |
+| Restart a request's timeout with each batch from its holder | A faulty relay sends batches all the time. Not built |
+| While a lane with five or more gaps keeps arriving, request only the tip of a range (chosen) | The reply queues behind the batches that are on their way, so the gaps that remain after it are real. A faulty owner gains one round trip |
+
+With that change alone, the scenario fails on none of seeds 0 to 199.
 
 ## Censorship
 

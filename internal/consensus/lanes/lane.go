@@ -72,6 +72,8 @@ type lane struct {
 	// settledAt is the commit count of the last block that named the lane.
 	settledAt uint64
 	transit   transitMeter
+	// streamingUntil is streamTimeout after the last batch that raised highest without a request.
+	streamingUntil time.Duration
 	// supplier, unless it is zero, has supplied a batch at this height that another holder lacked. It probably has the neighboring ones.
 	supplier protocol.PublicKey
 }

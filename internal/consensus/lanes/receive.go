@@ -82,6 +82,9 @@ func (p *Plane) isDuplicate(now time.Duration, sender protocol.PublicKey, held *
 func (p *Plane) appendBatch(now time.Duration, target *lane, held *heldBatch) (effects effect.List) {
 	if !held.wasRequested {
 		effects = p.store.relayBatch(target.ownership.layout, held, sendqueue.PriorityRelay)
+		if held.Sequence > target.highest {
+			target.streamingUntil = now + streamTimeout
+		}
 	}
 	held.storedAt = p.store.commitCount
 	target.appendBatch(held)

@@ -32,6 +32,9 @@ const (
 	// no more, and those of one validator maxReportedGaps in a height. Invented batches therefore delay no other demand.
 	maxGaps         = 512
 	maxReportedGaps = 2 * maxLaneRequests
+	// A lane with at least minQueuedGaps gaps is queued on this node's link while its batches arrive less than streamTimeout apart.
+	minQueuedGaps = 5
+	streamTimeout = 300 * time.Millisecond
 	// cycleLength attempts ask each kind of holder once.
 	cycleLength = 5
 	// retryDelay follows a refusal, once for each earlier attempt.
@@ -106,6 +109,13 @@ func (r *repairer) findGap(position wire.Position, hash protocol.Hash) *gap {
 }
 
 func (g *gap) isDemanded() bool { return g.demand != nil && !g.demand.isDropped }
+
+// isQueued reports whether the batch is probably still on its way, so that a request would add a copy to a full link.
+// laneGapCount is the number of gaps in its lane. The tip of a range has a hash, and is always requested. Its reply
+// passes the same link and raises highest above the other gaps, so an owner that sends slowly adds only that round trip.
+func (g *gap) isQueued(now time.Duration, laneGapCount int) bool {
+	return now < g.lane.streamingUntil && laneGapCount >= minQueuedGaps && g.Sequence > g.lane.highest && g.Hash == protocol.Hash{}
+}
 
 // getDelay returns how long a batch is missing before it is requested. Queueing that only stems from the copies of one batch does not count.
 func (r *repairer) getDelay() time.Duration {
@@ -216,13 +226,18 @@ func (r *repairer) advance(now time.Duration) (effects effect.List) {
 	if r.isSuspended {
 		return nil
 	}
-	awaitedCounts := map[*lane]int{}
+	gapCounts, awaitedCounts := map[*lane]int{}, map[*lane]int{}
 	for _, missing := range r.gaps {
+		gapCounts[missing.lane]++
 		if missing.isAwaited && now < missing.dueAt {
 			awaitedCounts[missing.lane]++
 		}
 	}
 	for _, missing := range r.gaps {
+		if missing.isQueued(now, gapCounts[missing.lane]) {
+			effects.Add(r.timer.schedule(missing.lane.streamingUntil)...)
+			continue
+		}
 		if missing.attemptCount == 0 {
 			missing.dueAt = max(missing.dueAt, missing.openedAt+r.getDelay())
 		}

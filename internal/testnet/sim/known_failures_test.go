@@ -6,9 +6,6 @@ var knownFailures = map[string][]knownFailure{
 	"TestAnotherProposerCommitsTheRoundAfterAFailedOne/abandon_outline": {
 		{"empty blocks commit", 1, 40, 6},
 	},
-	"TestBlocksAdaptToTheSlowLinkOfANeededValidator": {
-		{"heights still fail", 9, 32, 4},
-	},
 	"TestBurstIsNotRefusedDuringConcurrentCheckpoints": {
 		{"payments are refused", 40, 40, unbounded},
 	},
