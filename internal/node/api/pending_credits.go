@@ -7,7 +7,8 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// maxPendingCreditCount bounds pendingCredits, because a canceled call reports no outcomes.
+// maxPendingCreditCount bounds the balances in pendingCredits, because each transaction in flight can credit many.
+// No count leaks: a transaction's outcome removes its credits, also after the end of its call.
 const maxPendingCreditCount = maxEarnedFailureCount
 
 type balanceKey struct {
@@ -25,14 +26,16 @@ func (c pendingCredits) fundsAnyLeg(legs []payment.Leg) bool {
 	return slices.ContainsFunc(legs, func(leg payment.Leg) bool { return leg.From != nil && c[balanceKey{*leg.From, leg.Asset}] > 0 })
 }
 
-// addCredits returns the argument for removeCredits.
+// addCredits returns the argument for removeCredits. It omits new balances beyond maxPendingCreditCount.
 func (c *pendingCredits) addCredits(legs []payment.Leg) (credited []balanceKey) {
-	if *c == nil || len(*c) >= maxPendingCreditCount {
+	if *c == nil {
 		*c = pendingCredits{}
 	}
 	for _, leg := range legs {
-		if leg.To != nil {
-			key := balanceKey{*leg.To, leg.Asset}
+		if leg.To == nil {
+			continue
+		}
+		if key := (balanceKey{*leg.To, leg.Asset}); (*c)[key] > 0 || len(*c) < maxPendingCreditCount {
 			(*c)[key]++
 			credited = append(credited, key)
 		}
