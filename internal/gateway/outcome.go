@@ -37,6 +37,8 @@ const (
 	ReasonCanceled = "canceled"
 	// ReasonNoAnswer is that of a StatusUnknown that no node has explained.
 	ReasonNoAnswer = "no_answer"
+	// ReasonPaidTwice is that of a StatusPaid whose ID a client of release 4 has paid too, before protocol version 6.
+	ReasonPaidTwice = "paid_twice"
 )
 
 // Outcome is the verified state of a payment ID.
@@ -45,7 +47,7 @@ type Outcome struct {
 	// Payer is the account to which PaymentID belongs.
 	Payer     protocol.Address `json:"payer"`
 	PaymentID string           `json:"payment_id"`
-	// Reason is a code, such as insufficient_funds, for a request that has not had its effect. Message explains it.
+	// Reason is a code, such as insufficient_funds, for a request that has not had its effect, or ReasonPaidTwice. Message explains it.
 	Reason  string `json:"reason,omitzero"`
 	Message string `json:"message,omitzero"`
 	// Height and Time are those of a block at which the ID had Status.
@@ -101,6 +103,13 @@ func convertPaymentResult(result client.PaymentResult, err error) Outcome {
 		outcome.Status, outcome.Reason, outcome.Message = StatusConflict, protocol.ResultPaymentConflict.String(), "the payment ID belongs to a hold"
 	default:
 		return newUnknownOutcome(result.Receipt, nil)
+	}
+	// The status holds either way, but the caller must learn of a double payment, and of a cancel to repeat.
+	if result.Release4KeyError != nil && outcome.Message == "" {
+		outcome.Message = result.Release4KeyError.Error()
+	}
+	if errors.Is(result.Release4KeyError, client.ErrPaidByRelease4Too) && outcome.Status == StatusPaid {
+		outcome.Reason = ReasonPaidTwice
 	}
 	return outcome
 }

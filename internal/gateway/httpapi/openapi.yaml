@@ -376,7 +376,7 @@ components:
           description: All but reserved, open and unknown are final. Only a read returns open.
         payer: {$ref: "#/components/schemas/Address"}
         payment_id: {$ref: "#/components/schemas/PaymentID"}
-        reason: {type: string, example: insufficient_funds, description: Why a write has not had its effect.}
+        reason: {type: string, example: insufficient_funds, description: "Why a write has not had its effect. With paid, only paid_twice: a client of release 4 has paid the ID too, before protocol version 6."}
         message: {type: string}
         height: {type: integer, format: int64, description: A block at which the ID had this status.}
         time: {type: string, format: date-time, description: The time of that block.}
