@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,9 +45,13 @@ func (s State) FindRequiredRelease(upgrade *nerovav1.GetUpgradeStatusResponse) u
 // CheckLiveQuorum is a QuorumCheck that counts the nodes that are online, synchronized and able to vote.
 func (o Observation) CheckLiveQuorum(validators []protocol.Validator) error {
 	var current []nodeinfo.Status
+	standbyCount := 0
 	for _, response := range o.Statuses {
 		if !response.GetIsCurrent() {
 			continue
+		}
+		if response.GetMode() == string(nodeinfo.ModeStandby) {
+			standbyCount++
 		}
 		status, err := decodePeerStatus(response)
 		if err != nil {
@@ -70,6 +75,9 @@ func (o Observation) CheckLiveQuorum(validators []protocol.Validator) error {
 	}
 	if quorum.HasQuorum() {
 		return nil
+	} else if standbyCount > 0 && standbyCount == len(current) {
+		return errors.New("this node is a standby, which cannot tell whether the new validator set is online: " +
+			"repeat the command on the active node, or name that node with --node")
 	} else if quorum.LivePower >= quorum.QuorumPower {
 		return fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
 			"Restore the links that 'nerova status' lists, and repeat the command", quorum.ConnectedPower, quorum.TotalPower)

@@ -32,6 +32,17 @@ func TestRemovalOfTheOnlyRelayIsRefused(t *testing.T) {
 	}
 }
 
+func TestRefusalAtAStandbyNamesTheActiveNode(t *testing.T) {
+	key := protocol.GenerateKey().PublicKey()
+	members := []protocol.Validator{{PublicKey: key, Operator: "alpha", Power: 1}}
+	standby := &nerovav1.GetStatusResponse{PublicKey: key.String(), IsCurrent: true, Mode: "standby", Power: 1}
+	err := Observation{Statuses: []*nerovav1.GetStatusResponse{standby}}.CheckLiveQuorum(members)
+	require.ErrorContains(t, err, "repeat the command on the active node")
+
+	active := &nerovav1.GetStatusResponse{PublicKey: key.String(), IsCurrent: true, Mode: "voting", Power: 1}
+	require.NoError(t, Observation{Statuses: []*nerovav1.GetStatusResponse{standby, active}}.CheckLiveQuorum(members))
+}
+
 func TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade(t *testing.T) {
 	key := protocol.GenerateKey().PublicKey()
 	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key, Operator: "alpha", Power: 1}})
