@@ -60,6 +60,16 @@ The other input that a caller can vary is the accounts file. It is no part of an
 
 No option helps a request that has only the new account. Two requests without a common account write no common state but the payee's balance, so the ledger cannot relate them, and a changed row looks like a first use. That case stays a known issue.
 
+One run of the command with both keys and 100,000 transactions, beside four validators on ten cores:
+
+| Message | Time |
+|---|---|
+| First, and repeated | 9.2 s and 4.0 s |
+| Repeated after the change of the row | 4.6 s |
+| A new one after the change, which closes each ID in the former account | 22.6 s |
+
+A request that is killed after it has closed IDs leaves them to its own row. With the other row, those transactions are `PDNG`: 81,920 of 100,000 in that run, where the other 18,080 were paid once.
+
 A pacs.004 cannot pay twice in this way, because only the original's payee can return it. But after a changed row it found no original, and gave `RJCT` for a return that was paid. That is `PDNG` now.
 
 The tests in `internal/gateway` run the service against a model of the ledger, and choose the order of all its calls, with crashes that leave signed transactions behind. With the earlier mechanism, the first seed of the property test paid twice. With this one, 15,000 seeds passed, of which the suite runs 500. Eight defects were inserted one at a time. The tests found seven, and a test was added for the eighth, which was a repeated identity that does not wait for its first.
@@ -104,6 +114,8 @@ Another run of the first row refused all eight: a message could fail before one 
 
 ## Open
 
+- A pacs.008 or pacs.004 has no marker of its `MsgId`, so a copy with an added UETR or another `RtrId` is a new payment even under the same one.
+- Nothing ends the registration of a former account, so each later payment of that debtor costs a cancel while the gateway has the account.
 - pacs.004 has no batched reads, and was not timed in bulk.
 - A status names a payment only by the first of UETR, `TxId` and `EndToEndId` that the payment has. A search of the statement by reference could resolve the others.
 - Versions 4 to 8 of pain.001 get a pain.002.001.10. The pain.002.001.03 for version 3 was validated against the schema in the repository phoughton/pyiso20022.

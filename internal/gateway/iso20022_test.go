@@ -267,3 +267,19 @@ func TestResendWithOnlyTheNewAccountPaysNothingAgain(t *testing.T) {
 		knownissue.ExpectFailure(t, "paid from both accounts", func(t require.TestingT) { require.Len(t, m.debits, 1, "paid from both accounts") })
 	})
 }
+
+func TestInterruptedTakeoverIsCompletedWithItsOwnRow(t *testing.T) {
+	for _, kind := range messageKinds {
+		runMessageTest(t, func(t *testing.T, m *messageTest) {
+			m.requireStatuses(staleGateway, strings.NewReplacer("M-1", "M-0", "E-1", "E-0", "T-1", "T-0").Replace(kind.document), kind.expectedStatus)
+			interrupted := m.startRequest(newRow, kind.document)
+			m.advanceRequest(interrupted, kind.method)
+			interrupted.crash()
+			require.Contains(t, m.requireStatuses(oldRow, kind.document, "PDNG"), "another address")
+			m.requireStatuses(newRow, kind.document, kind.expectedStatus)
+			require.Equal(t, []string{"PDNG"}, m.finishRequest(interrupted))
+			m.requireStatuses(oldRow, kind.document, kind.expectedStatus)
+			require.Len(t, m.debits, 2)
+		})
+	}
+}
