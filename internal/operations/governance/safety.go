@@ -75,10 +75,12 @@ func (o Observation) CheckLiveQuorum(validators []protocol.Validator) error {
 	}
 	if quorum.HasQuorum() {
 		return nil
-	} else if standbyCount > 0 && standbyCount == len(current) {
+	}
+	if standbyCount > 0 && standbyCount == len(current) {
 		return errors.New("this node is a standby, which cannot tell whether the new validator set is online: " +
 			"repeat the command on the active node, or name that node with --node")
-	} else if quorum.LivePower >= quorum.QuorumPower {
+	}
+	if quorum.LivePower >= quorum.QuorumPower {
 		return fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
 			"Restore the links that 'nerova status' lists, and repeat the command", quorum.ConnectedPower, quorum.TotalPower)
 	}
