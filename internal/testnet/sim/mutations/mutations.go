@@ -39,6 +39,7 @@ var scenarioByMutation = map[string]string{
 	"file_identity_ignored":               "TestRenameKeepsRecordIntactAndCopyDoesNot",
 	"suspensions_ignored":                 "TestFaultyProposersAreSuspended",
 	"votes_never_resent":                  "TestNearQuorumWaitsForTheLastPrevote",
+	"timeouts_of_a_third_not_joined":      "TestReturningValidatorJoinsTheTimeoutsOfALateRound",
 	"minority_suspends_proposer":          "TestFaultyValidatorsSuspendNoCorrectOne",
 }
 
