@@ -1,7 +1,8 @@
 package main
 
 import (
-	"cmp"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -9,6 +10,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
@@ -84,11 +86,28 @@ func (f *devnetRunFlags) completeOptions(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	options.ReleaseDirectory = cmp.Or(options.ReleaseDirectory, filepath.Dir(executable))
 	options.Seed = selectSeed(command.Flags(), options.Seed)
 	if options.Fleet, err = f.fleet.buildFleet(command.Flags()); err != nil {
 		return err
 	}
-	options.Trace, options.Scenario, err = buildRunInputs(&f.workload, &f.scenario, options.Seed)
-	return err
+	if options.Trace, options.Scenario, err = buildRunInputs(&f.workload, &f.scenario, options.Seed); err != nil {
+		return err
+	}
+	if options.ReleaseDirectory == "" {
+		options.ReleaseDirectory = filepath.Dir(executable)
+		substituteMissingRelease(options.Scenario, executable)
+	}
+	return nil
+}
+
+// substituteMissingRelease runs executable as the latest release if its directory lacks that binary, as an extracted archive does.
+func substituteMissingRelease(plan *scenario.Scenario, executable string) {
+	_, err := os.Stat(filepath.Join(filepath.Dir(executable), plan.GetBinary(scenario.LatestRelease)))
+	if plan.Binaries[scenario.LatestRelease] != "" || !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if plan.Binaries == nil {
+		plan.Binaries = map[int]string{}
+	}
+	plan.Binaries[scenario.LatestRelease] = filepath.Base(executable)
 }
