@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/testnet/devnet/process"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/test/releases"
 )
@@ -114,11 +115,14 @@ func continueStoredNetwork(t *testing.T, release int) {
 				require.Contains(t, p.requireExitCode(1, pay+arguments), "run this command with release 5.1")
 			}
 		} else {
-			p.continueFilesOfRelease5(supplier)
+			p.continueFilesSinceRelease5(release, supplier)
 		}
 		p.requireExitCode(0, "nerova transfer --key treasury.key --amount 5 --payment-id Fee-1 --to "+supplier)
-		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), map[int]string{4: "15.00", 5: "21.00"}[release])
+		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), map[int]string{4: "15.00", 5: "21.00", 6: "21.00"}[release])
 		defer p.requireExitCode(0, "nerova certificate activate")
+	}
+	if release >= 6 {
+		p.continueRecordsOfRelease6()
 	}
 
 	p.startStoredNode("reader", "following")
@@ -127,8 +131,8 @@ func continueStoredNetwork(t *testing.T, release int) {
 	require.Contains(t, p.requireExitCode(0, "nerova balance "+payee), "131.00")
 }
 
-// continueFilesOfRelease5 pays the two rows of payroll.csv, and nothing else.
-func (p *payer) continueFilesOfRelease5(supplier string) {
+// continueFilesSinceRelease5 pays the two rows of payroll.csv, and nothing else.
+func (p *payer) continueFilesSinceRelease5(release int, supplier string) {
 	const pay = "nerova transfer --key treasury.key --file "
 	require.Contains(p.t, p.requireExitCode(0, pay+"approved.csv"), "2, of which 0 in this run")
 	require.Contains(p.t, p.requireExitCode(0, pay+"payroll.csv"), "2, of which 2 in this run")
@@ -137,7 +141,36 @@ func (p *payer) continueFilesOfRelease5(supplier string) {
 	p.requireExitCode(0, `NEROVA_PASSPHRASE_FILE=passphrase nerova key show vault.key | grep -F "$(awk '/^Address/ {print $2}' vault.txt)"`)
 	// The period begins after the last stored block, so the check begins at the stored proof.
 	require.Regexp(p.t, `(?s)Opening balance: +15\.00.*Checked between: +the balance at height \d\d and`,
-		p.requireExitCode(0, "nerova reconcile "+supplier+" --asset EUR --proof-directory proofs --since 2027-01-10T13:12:00Z"))
+		p.requireExitCode(0, "nerova reconcile "+supplier+" --asset EUR --proof-directory proofs --since "+map[int]string{5: "2027-01-10T13:12:00Z", 6: "2027-01-10T22:23:00Z"}[release]))
+}
+
+// continueRecordsOfRelease6 repeats each operation that left a record, so only the last return moves funds.
+func (p *payer) continueRecordsOfRelease6() {
+	const prologue = `TREASURY=$(nerova key show treasury.key | awk '/^Address/ {print $2}'); CUSTOMER=$(nerova key show customer.key | awk '/^Address/ {print $2}'); `
+	const showStatus, returnPart = prologue + `nerova payment status --payer "$TREASURY" --payment-id `, prologue + `nerova return --key customer.key --payer "$TREASURY" --original-id Settled-1 `
+	for id, expected := range map[string]string{"Dated-1": "paid", "Listed-1": "consumed", "Canceled-1": "canceled", "Settled-1": "settled", "Rejected-1": "rejected", "Expiring-1": "expired"} {
+		require.Regexp(p.t, `(?m)^\w+: +`+expected, p.requireExitCode(0, showStatus+id), id)
+	}
+	p.waitForOutput(prologue + `nerova hold status --json --payer "$TREASURY" --payment-id Expiring-1 | grep -E '"is_released": *true'`)
+	p.requireExitCode(0, "nerova transfer --key treasury.key --file initiation.xml --accounts accounts.csv")
+	p.requireExitCode(0, returnPart+"--payment-id Return-1 --amount 3")
+	require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, returnPart+"--payment-id Return-2 --amount 5.01"), "return_exceeded")
+	p.requireExitCode(0, returnPart+"--payment-id Return-2 --amount 5")
+	p.waitForOutput(prologue + `nerova balance "$CUSTOMER" | grep -E 'EUR +7\.00 '`)
+	require.Regexp(p.t, `(?s)payment_retention_ms +315360000000\n.*preferred_regions +east,west\n`, p.requireExitCode(0, "nerova governance state"))
+}
+
+func TestStoredSignersKeepTheirNodeAndTheirRevocation(t *testing.T) {
+	t.Parallel()
+	p := extractStoredNetwork(t, 6)
+	address, _ := reserveAddresses(t)
+	p.requireExitCode(0, `sed -i -E 's/127\.0\.0\.1:[0-9]+/`+address+`/' signer/signer.toml delta/remote-signer.toml`)
+	signer, err := process.Start(process.Command{Path: p.getPath("nerova"), Arguments: []string{"signer", "run", "--home", p.getPath("signer")}, LogPath: p.getPath("signer.log")})
+	require.NoError(t, err)
+	t.Cleanup(signer.Kill)
+
+	require.NotContains(t, p.waitForOutput("nerova signer status --home delta"), "revoked")
+	require.Regexp(t, "Record: +revoked", p.requireExitCode(0, "nerova signer status --home former-signer"))
 }
 
 func TestStoredNodesThatStoppedStayStopped(t *testing.T) {

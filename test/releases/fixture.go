@@ -38,7 +38,7 @@ func ExtractFixture(t *testing.T, name string) string {
 }
 
 // networkWriters names the build of each release that has a stored network.
-var networkWriters = map[int]string{3: "3", 4: "4", 5: "5.1"}
+var networkWriters = map[int]string{3: "3", 4: "4", 5: "5.1", 6: "6"}
 
 // ExtractNetwork is ExtractFixture for the files that writefixture/network.sh describes.
 func ExtractNetwork(t *testing.T, release int) string {

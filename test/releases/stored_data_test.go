@@ -32,8 +32,15 @@ type storedHome struct {
 	expected datadir.Summary
 }
 
+// lastStoredRelease has its fixtures before its commit is known and pinned.
+const lastStoredRelease = 6
+
 func forEachStoredHome(t *testing.T, check func(t *testing.T, releaseNumber int, home storedHome)) {
-	for _, pinned := range readPins(t) {
+	writers := readPins(t)
+	if writers[len(writers)-1].number < lastStoredRelease {
+		writers = append(writers, pin{name: fmt.Sprint(lastStoredRelease), number: lastStoredRelease})
+	}
+	for _, pinned := range writers {
 		t.Run("release "+pinned.name, func(t *testing.T) {
 			t.Parallel()
 			home := storedHome{directory: releases.ExtractFixture(t, fmt.Sprintf("release-%s.zip", pinned.name))}

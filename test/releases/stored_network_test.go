@@ -31,12 +31,13 @@ import (
 // The tests that start its nodes are in test/e2e.
 type storedNetwork struct {
 	t         *testing.T
+	release   int
 	directory string
 }
 
 func runOnStoredNetworks(t *testing.T, test func(*testing.T, storedNetwork)) {
 	releases.RunForEachNetwork(t, func(t *testing.T, number int) {
-		test(t, storedNetwork{t: t, directory: releases.ExtractNetwork(t, number)})
+		test(t, storedNetwork{t: t, release: number, directory: releases.ExtractNetwork(t, number)})
 	})
 }
 
@@ -89,10 +90,16 @@ func TestStoredFaultReportsKeepEveryField(t *testing.T) {
 
 func TestStoredDescriptorsAssembleTheStoredGenesis(t *testing.T) {
 	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
-		network.runLatestRelease("genesis assemble --network network.toml --balances balances.csv --output second " +
-			"alpha/descriptor.toml bravo/descriptor.toml charlie/descriptor.toml")
-		for _, name := range []string{"genesis.json", "balances.entries"} {
-			assert.Equal(t, network.readFile("genesis/"+name), network.readFile("second/"+name), name)
+		definitions := map[string]string{"genesis": "network.toml"}
+		if network.release >= 6 {
+			definitions["latest"] = "latest.toml"
+		}
+		for directory, definition := range definitions {
+			network.runLatestRelease(fmt.Sprintf("genesis assemble --network %s --balances balances.csv --output second-%s ", definition, directory) +
+				"alpha/descriptor.toml bravo/descriptor.toml charlie/descriptor.toml")
+			for _, name := range []string{"/genesis.json", "/balances.entries"} {
+				assert.Equal(t, network.readFile(directory+name), network.readFile("second-"+directory+name), directory+name)
+			}
 		}
 	})
 }

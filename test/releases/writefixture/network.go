@@ -20,6 +20,7 @@ var networkScript string
 // reportCommands read the stored files. reports.json maps each to the release's own output.
 var reportCommands = []string{
 	"genesis show genesis/genesis.json",
+	"genesis show latest/genesis.json",
 	"key show treasury.key",
 	"token list --home alpha",
 	"peer list --home alpha",
@@ -31,6 +32,9 @@ var reportCommands = []string{
 	"receipt verify --genesis genesis/genesis.json payments.receipts",
 	"receipt verify --genesis genesis/genesis.json fee.receipts",
 	"receipt verify --genesis genesis/genesis.json signers.receipts",
+	"receipt verify --genesis genesis/genesis.json dated.receipts",
+	"receipt verify --genesis genesis/genesis.json settled.receipts",
+	"receipt verify --genesis genesis/genesis.json return.receipts",
 	"approval inspect --genesis genesis/genesis.json approved.approval",
 	"transaction inspect --genesis genesis/genesis.json keyed.json",
 	"transaction inspect --genesis genesis/genesis.json unsigned.json",
@@ -40,7 +44,7 @@ var reportCommands = []string{
 
 // writeNetwork fills directory with every kind of file that nodes and clients of binaryPath write.
 func writeNetwork(ctx context.Context, directory, binaryPath string) error {
-	const homeCount = 4
+	const homeCount = 5
 	script := exec.CommandContext(ctx, "bash", "-c", networkScript, "network.sh")
 	for range homeCount {
 		block, err := ports.Reserve(0)

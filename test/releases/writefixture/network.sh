@@ -1,13 +1,17 @@
 # Founds and uses a network in the current directory, with only the commands of the
-# binary $NEROVA. Each home uses the two ports above one of the four arguments:
-#   alpha           has nearly all the power, TLS, tokens, a statement index and a sealed block file
+# binary $NEROVA. Each home uses up to three ports above one of the five arguments:
+#   alpha           has nearly all the power, TLS, tokens and a statement index
 #   bravo, charlie  are validators that have not started yet
 #   reader          is a follower with a pending repair
+#   delta           is a follower whose key is in the remote signer of the home "signer"
+# An idle network of protocol version 6 takes over an hour to seal a block file, so it has none.
+# The stored network of release 5.1 has one in the same format.
 set -euo pipefail
 trap 'jobs -p | xargs -r kill -KILL' EXIT
 
 nerova() { "$NEROVA" "$@"; }
 start_node() { "$NEROVA" node --home "$1" 2>/dev/null & }
+start_signer() { "$NEROVA" signer run --home "$1" 2>/dev/null & }
 stop_node() { kill "$1" && wait "$1"; }
 get_field() { awk -v name="$1:" 'index($0, name) == 1 {print $NF}'; }
 get_status_number() { nerova status --json | grep -oE -m 1 "\"$1\": *\"?[0-9]+" | grep -oE '[0-9]+$'; }
@@ -21,12 +25,15 @@ create_home "$1" alpha --operator alpha --api-host localhost
 create_home "$2" bravo --operator bravo
 create_home "$3" charlie --operator charlie
 create_home "$4" reader --operator alpha --seed alpha/descriptor.toml
+create_home "$5" delta --operator alpha --seed alpha/descriptor.toml
 export NEROVA_HOME=alpha
 sed -i 's/^enabled = false/enabled = true/' alpha/config.toml
 nerova peer add reader/descriptor.toml
+nerova peer add delta/descriptor.toml
 nerova token create --output bank.token bank
 nerova token create --output auditor.token --scope read auditor
 nerova token create --output revoked.token former-client
+nerova token limit --rate 500 --failure-rate 50 bank
 nerova token revoke former-client
 nerova certificate renew
 
@@ -46,15 +53,23 @@ parameters = {network_name = "fixture", block_interval_ms = 250, activation_dela
 assets = [{code = "EUR", scale = 2, issuer = "$treasury", supply = "1000000.00"}]
 END
 nerova genesis assemble --network network.toml --balances balances.csv --output genesis {alpha,bravo,charlie}/descriptor.toml
-for home in alpha bravo charlie reader; do
+for home in alpha bravo charlie reader delta; do
 	nerova genesis install --home $home --hash "$(nerova genesis show genesis/genesis.json | get_field 'Genesis hash')" genesis
 done
+
+# This genesis begins with the latest version, and no node runs it.
+sed "s/^protocol_version = 1/protocol_version = $(nerova version | get_field Release)/; s/activation_delay = 5/&, payment_retention_ms = 60000/" network.toml >latest.toml
+printf 'preferred_regions = ["east"]\nregions = {east = ["alpha", "bravo"]}\n' >>latest.toml
+nerova genesis assemble --network latest.toml --balances balances.csv --output latest {alpha,bravo,charlie}/descriptor.toml
 
 start_node alpha && alpha_process_id=$!
 start_node reader && reader_process_id=$!
 nerova status --wait-for voting
 wait_for_status protocol_version "$(nerova version | get_field Release)"
 
+nerova governance propose --set-region alpha=east --set-region bravo=west --prefer-regions east,west \
+	--set-parameter payment_retention_ms=315360000000 --activate-not-before 2100-01-01T00:00:00Z
+nerova account migrate --key treasury.key --release-4-ids <(echo Listed-1)
 nerova transfer --key treasury.key --to "$payee" --amount 100 --reference Rent --receipt rent.receipts
 printf 'from,to,asset,amount\n%s,%s,EUR,30\n%s,%s,EUR,10\n' "$treasury" "$payee" "$payee" "$treasury" >legs.csv
 nerova transaction create settlement --file legs.csv --output unsigned.json \
@@ -71,7 +86,7 @@ nerova transfer --key treasury.key --file payments.csv
 append_invoices 6 10
 "$NEROVA" transfer --key treasury.key --file payments.csv &
 until [[ -e payments.csv.batch/00000002.record ]]; do :; done
-sleep 0.1 && kill -KILL $!
+sleep 0.03 && kill -KILL $!
 [[ ! -e payments.csv.batch/00000003.record ]]
 until nerova balance "$payee" | grep -F 130.00; do sleep 0.2; done
 
@@ -95,14 +110,48 @@ nerova transfer --key treasury.key --to "$supplier" --amount 5 --payment-id Fee-
 nerova account set-signers --from "$supplier" --key supplier.key --threshold 2 --receipt signers.receipts \
 	--signer "$(nerova key show treasury.key | get_field 'Public key')" --signer "$(nerova key show payee.key | get_field 'Public key')"
 
+# The customer ends with 12.00 and a reservation that expires before the network runs again.
+customer=$(nerova key create customer.key | get_field Address)
+reserve() { nerova hold reserve --key treasury.key --to "$customer" --amount 10 --payment-id "$1" --expires "$2"; }
+nerova transfer --key treasury.key --to "$customer" --amount 5 --payment-id Dated-1 --created-at "$(date -u +%FT%TZ)" --receipt dated.receipts
+nerova cancel --key treasury.key --from "$treasury" --payment-id Canceled-1
+reserve Settled-1 1h && nerova hold settle --key customer.key --payer "$treasury" --payment-id Settled-1 --amount 8 --receipt settled.receipts
+reserve Rejected-1 1h && nerova hold reject --key customer.key --payer "$treasury" --payment-id Rejected-1 --reason AC04
+nerova account migrate --key customer.key
+nerova return --key customer.key --payer "$treasury" --original-id Settled-1 --payment-id Return-1 --amount 3 --receipt return.receipts
+printf 'identifier,address\nDE02100100100000000001,%s\nBETAFRPP,%s\n' "$treasury" "$customer" >accounts.csv
+cat >initiation.xml <<END
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+<GrpHdr><MsgId>MAY-1</MsgId><CreDtTm>2026-05-04T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><InitgPty/></GrpHdr>
+<PmtInf><PmtInfId>1</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>2026-05-04</Dt></ReqdExctnDt>
+<Dbtr/><DbtrAcct><Id><IBAN>DE02100100100000000001</IBAN></Id></DbtrAcct><DbtrAgt><FinInstnId/></DbtrAgt>
+<CdtTrfTxInf><PmtId><EndToEndId>E-1</EndToEndId></PmtId><Amt><InstdAmt Ccy="EUR">2.00</InstdAmt></Amt>
+<CdtrAgt><FinInstnId><BICFI>BETAFRPP</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf></PmtInf>
+</CstmrCdtTrfInitn></Document>
+END
+nerova transfer --key treasury.key --file initiation.xml --accounts accounts.csv
+reserve Expiring-1 5m
+
+# Delta moves to a signer and back, which revokes that signer, and then to another one.
+connect_delta() {
+	nerova signer init --home "$1" --listen-address "127.0.0.1:$2" --metrics-address '' --key delta/node.key --genesis genesis/genesis.json
+	nerova signer authorize --home "$1" delta --output credential.toml
+	start_signer "$1" && signer_process_id=$!
+	until nerova signer connect --home delta credential.toml; do sleep 0.2; done
+	rm credential.toml
+}
+connect_delta former-signer $(($5 + 3))
+nerova signer disconnect --home delta --key former-signer/node.key
+stop_node "$signer_process_id"
+connect_delta signer $(($5 + 3))
+start_node delta && delta_process_id=$!
+nerova status --home delta --wait-for following
+stop_node "$delta_process_id"
+stop_node "$signer_process_id"
+
 nerova status --home reader --wait-for following
 stop_node "$reader_process_id"
 nerova repair --home reader
 nerova backup backup
-
-# A block file is sealed at 4,096 blocks.
-nerova governance propose --set-parameter block_interval_ms=10
-wait_for_status height 4100
-nerova governance propose --set-parameter block_interval_ms=250
 nerova statement --json "$payee" >statement.json
 stop_node "$alpha_process_id"

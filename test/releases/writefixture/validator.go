@@ -17,7 +17,9 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/hold"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/record"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -104,10 +106,61 @@ func commitBatches(ctx context.Context, network *devnet.Network, lastVersion pro
 			remainingCount--
 		}
 	}
+	if lastVersion < record.Version {
+		return nil
+	}
+	return commitRecords(ctx, connection)
+}
+
+// commitRecords commits each kind of payment record. Its accounts send none of the earlier keyed formats, which a migration ends.
+func commitRecords(ctx context.Context, connection *client.Client) error {
+	payer, payee, nowMs := loadgen.DeriveKey(2), loadgen.DeriveKey(3), uint64(time.Now().UnixMilli())
+	payerAddress, amount := payer.PublicKey().Address(), protocol.NewAmount(2)
+	transfer := protocol.Transfer{To: payee.PublicKey().Address(), Amount: amount}
+	newDetails := func(name string) record.Details { return record.Details{ID: fmt.Sprint(name, nowMs)} }
+	newReserve := func(name string) hold.Reserve {
+		return hold.Reserve{Terms: hold.Terms{DeadlineMs: nowMs + 60_000, DurationMs: 60_000, Payee: transfer.To, Amount: amount}, Details: newDetails(name)}
+	}
+	dated, settled := newDetails("dated"), newReserve("settled").BuildHold(payerAddress)
+	dated.CreatedMs = nowMs
+	for _, step := range []struct {
+		signer    *protocol.PrivateKey
+		operation protocol.Operation
+	}{
+		{payer, record.Migrate{}},
+		{payee, record.Migrate{}},
+		{payer, record.Payment{Operation: transfer, Details: dated}},
+		{payer, account.NewDelegated(payerAddress, record.Payment{Operation: transfer, Details: newDetails("delegated")})},
+		{payer, record.Cancel{Details: newDetails("canceled")}},
+		{payer, newReserve("reserved")},
+		{payer, newReserve("settled")},
+		{payer, newReserve("rejected")},
+		{payee, hold.Settle{Hold: settled, Amount: amount}},
+		{payee, hold.Reject{Hold: newReserve("rejected").BuildHold(payerAddress), Reason: "AC04"}},
+		{payee, hold.Return{
+			Transfer: protocol.Transfer{To: payerAddress, Amount: amount}, Original: hold.Original{Amount: amount, Label: settled.Label}, Details: newDetails("return"),
+		}},
+	} {
+		receipt, err := submitOperation(ctx, connection, step.signer, step.operation, 0)
+		if err != nil {
+			return fmt.Errorf("submit %T: %w", step.operation, err)
+		} else if code := receipt.Result.Code; code != protocol.ResultSucceeded {
+			return fmt.Errorf("result of %T is %s, expected a success", step.operation, code)
+		}
+	}
 	return nil
 }
 
-// commitBatch commits every payment format of version, and an overdraft.
+func submitOperation(ctx context.Context, connection *client.Client, signer *protocol.PrivateKey, operation protocol.Operation, nonce uint64) (*protocol.Receipt, error) {
+	expiryMs := uint64(time.Now().UnixMilli()) + validityMs
+	transaction, err := protocol.NewBody(connection.GetGenesisHash(), expiryMs, nonce, operation, signer.PublicKey()).Sign(signer)
+	if err != nil {
+		return nil, err
+	}
+	return connection.Submit(ctx, transaction)
+}
+
+// commitBatch commits every payment format of version up to 4, and an overdraft.
 func commitBatch(ctx context.Context, connection *client.Client, version protocol.Version, height uint64) error {
 	issuer := loadgen.DeriveKey(0)
 	transfer := protocol.Transfer{To: loadgen.DeriveKey(10 * height).PublicKey().Address(), Amount: protocol.NewAmount(2)}
@@ -133,11 +186,7 @@ func commitBatch(ctx context.Context, connection *client.Client, version protoco
 			continue
 		}
 		group.Go(func() error {
-			expiryMs := uint64(time.Now().UnixMilli()) + validityMs
-			transaction, err := protocol.NewBody(connection.GetGenesisHash(), expiryMs, height, operation, issuer.PublicKey()).Sign(issuer)
-			if err == nil {
-				_, err = connection.Submit(ctx, transaction)
-			}
+			_, err := submitOperation(ctx, connection, issuer, operation, height)
 			return err
 		})
 	}
