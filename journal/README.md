@@ -29,7 +29,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [pair-review](pair-review.md): what a review of both found, and sessions under a delegation.
 - [vote-relays](vote-relays.md): the messages and CPU time of a height, regional collectors, and the heartbeat.
 - [payment-file-speed](payment-file-speed.md): a million rows under payment records, and the reads that the commands keep.
-- [unfrozen-versions](unfrozen-versions.md): what keeps version 6 from real networks, and how releases 1 to 3 are refused.
+- [unfrozen-versions](unfrozen-versions.md): what keeps a version in development from real networks, how releases 1 to 3 are refused, and the review before version 6 was frozen.
 - [timelines](timelines.md): where the time of release 5's rules goes, how it is recorded, and how the checker treats payment IDs and a partial chain.
 - [serial-work](serial-work.md): what left half of eight cores idle, and the roofline with and without AVX-512.
 - [send-queue](send-queue.md): one paced queue for each node, blocks that fit narrow links, and BBR.
