@@ -18,12 +18,13 @@ import (
 )
 
 // Validators 0 and 1 gain timelines by an upgrade, and validator 0 loses its first ones in a crash.
+// A node also has timelines of the blocks that it downloads, so only the heights between the two upgrades have just one.
 func TestRunPaysIDsOnceThroughFaultsAndShowsWhereTheTimeGoes(t *testing.T) {
 	t.Parallel()
 	plan := newFastScenario(4, previousRelease,
-		newUpgrade(2000, latestRelease, 0), newUpgrade(4000, latestRelease, 1), newEvent(7000, scenario.Kill, 0), newEvent(10_000, scenario.Start, 0))
+		newUpgrade(2000, latestRelease, 0), newEvent(7000, scenario.Kill, 0), newEvent(10_000, scenario.Start, 0), newUpgrade(15_000, latestRelease, 1))
 	workload := newWorkload(4, 2000, 60)
-	workload.Phases = append(workload.Phases, loadgen.Phase{Name: "faults", DurationMs: 12_000, Rate: 60})
+	workload.Phases = append(workload.Phases, loadgen.Phase{Name: "faults", DurationMs: 18_000, Rate: 60})
 	workload.PaymentIDShare, workload.ResignShare, workload.ResubmitShare, workload.SettlementShare, workload.OverdraftShare = 0.8, 0.1, 0.02, 0.1, 0.05
 	result := runScenario(t, plan, writeTrace(t, workload))
 
