@@ -29,7 +29,7 @@ Tests of versions 1 to 3 keep their scenarios. They run releases 4 and 5 with `m
 
 ## Freezing version 6
 
-An examiner who had not written the rules read them for overflow, conservation, determinism, unbounded work and halting parameters, and found no wrong result. Each of three property tests ran 15,000 random chains against the model without a difference. The mechanism above stays for version 7, and its tests skip until then.
+A review of the rules for overflow, conservation, determinism, unbounded work and halting parameters found no wrong result. Each of three property tests ran 15,000 random chains against the model without a difference. The mechanism above stays for version 7, and its tests skip until then.
 
 Statement coverage suggested that the vectors were nearly complete. A mutation of each comparison and boolean operand in the rules showed otherwise: 88 of 240 mutants passed the vectors and the golden configuration, so they would have kept the rules digest. Among them were the conversion of a schedule, a change of regions without a change of the set, and the ageing of suspensions. With the added vectors and three tests, 46 pass. By inspection those are equivalent, unreachable, admission policy or shared with earlier versions, apart from a schedule that is due in the very first block of version 6, and the two conditions for reading the key of release 4, which the model also implements. Adding vectors changed the digest and no result.
 
