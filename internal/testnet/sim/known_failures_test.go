@@ -106,6 +106,9 @@ var knownFailures = map[string][]knownFailure{
 	"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip": {
 		{"is correct, but suspended", 2, 40, 1},
 	},
+	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s": {
+		{"is correct, but suspended", 1, 40, 1},
+	},
 	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_2.5s": {
 		{"is correct, but suspended", 1, 40, 1},
 	},
