@@ -38,11 +38,7 @@ func (c *Client) fetchBalances(ctx context.Context, e *endpoint, address protoco
 	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
 		request := &nerovav1.GetBalancesRequest{Address: address.String(), FirstAssetId: uint32(firstAsset), AssetCount: uint32(count), MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalances, request)
-		var proofs [][]byte
-		for _, proof := range response.GetProofs() {
-			proofs = append(proofs, proof, proof)
-		}
-		return response.GetCertifiedHeader(), proofs, err
+		return response.GetCertifiedHeader(), repeatProofs(response.GetProofs()), err
 	}}
 	for offset := range protocol.AssetID(count) {
 		query.keys = append(query.keys, listBalanceKeys(address, firstAsset+offset)...)
@@ -84,4 +80,12 @@ func decodeBalance(value, heldValue []byte, block *protocol.CertifiedHeader) (*B
 		return nil, err
 	}
 	return &Balance{Amount: amount, Held: held, Exists: value != nil, IsFrozen: protocol.IsBalanceFrozen(value), Block: block}, nil
+}
+
+// repeatProofs returns one proof for each key of a stateQuery, from proofs that each cover two consecutive keys.
+func repeatProofs(proofs [][]byte) (repeated [][]byte) {
+	for _, proof := range proofs {
+		repeated = append(repeated, proof, proof)
+	}
+	return repeated
 }

@@ -108,11 +108,7 @@ func (r *rangeReader) fetchGroups(ctx context.Context, e *endpoint, groups []loo
 		request := &nerovav1.GetKeyStatusesRequest{Address: r.account.String(), IdempotencyKeys: keyTexts, MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &r.client.config, e.service.GetKeyStatuses, request)
 		// Each proof covers a range and the record beside it.
-		var proofs [][]byte
-		for _, proof := range response.GetProofs() {
-			proofs = append(proofs, proof, proof)
-		}
-		return response.GetCertifiedHeader(), proofs, err
+		return response.GetCertifiedHeader(), repeatProofs(response.GetProofs()), err
 	}}
 	for _, group := range groups {
 		keyTexts, query.keys = append(keyTexts, r.keys[group[0].index].String()), append(query.keys, group[0].stateKey, record.FindStateKey(group[0].stateKey))
