@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -42,19 +41,11 @@ func requireBlockEverySecond(t *seededTest, s *simulation, blockCount int) {
 }
 
 func TestFixedSeedsWithCollectors(t *testing.T) {
-	t.Parallel()
-	for index := range 5 * *seedCountFlag {
-		seed := 5**firstSeedFlag + index
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && index > 0 {
-				t.Skip("one schedule suffices for the race detector")
-			}
-			t.Parallel()
-			result, err := Run(t.Context(), Options{Seed: seed, ForcesCollectors: true})
-			requireNoViolation(t, result, err)
-			require.Positive(t, result.Counters["message/wire.Bundle"])
-		})
-	}
+	runRandomSchedules(t, 5, func(t *testing.T, seed uint64) {
+		result, err := Run(t.Context(), Options{Seed: seed, ForcesCollectors: true})
+		requireNoViolation(t, result, err)
+		require.Positive(t, result.Counters["message/wire.Bundle"])
+	})
 }
 
 // Any message from every validator to every other would exceed the bound by itself.

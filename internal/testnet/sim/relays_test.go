@@ -36,36 +36,20 @@ func countMessages(s *simulation) map[string]int {
 }
 
 func TestFixedSeedsWithRelayedFirstRounds(t *testing.T) {
-	t.Parallel()
-	for index := range 5 * *seedCountFlag {
-		seed := 5**firstSeedFlag + index
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && index > 0 {
-				t.Skip("one schedule suffices for the race detector")
-			}
-			t.Parallel()
-			result, err := Run(t.Context(), Options{Seed: seed, RelaysFirstRound: true})
-			requireNoViolation(t, result, err)
-			require.Positive(t, result.Counters["message/wire.Heartbeat"])
-		})
-	}
+	runRandomSchedules(t, 5, func(t *testing.T, seed uint64) {
+		result, err := Run(t.Context(), Options{Seed: seed, RelaysFirstRound: true})
+		requireNoViolation(t, result, err)
+		require.Positive(t, result.Counters["message/wire.Heartbeat"])
+	})
 }
 
 func TestFixedSeedsWithShortBlocks(t *testing.T) {
-	t.Parallel()
-	for index := range 2 * *seedCountFlag {
-		seed := 2**firstSeedFlag + index
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && index > 0 {
-				t.Skip("one schedule suffices for the race detector")
-			}
-			t.Parallel()
-			result, err := Run(t.Context(), Options{Seed: seed, HasShortBlocks: true, RelaysFirstRound: seed%2 == 1})
-			require.NoError(t, err)
-			require.Nil(t, result.Violation)
-			require.GreaterOrEqual(t, result.Height, uint64(MinHeight))
-		})
-	}
+	runRandomSchedules(t, 2, func(t *testing.T, seed uint64) {
+		result, err := Run(t.Context(), Options{Seed: seed, HasShortBlocks: true, RelaysFirstRound: seed%2 == 1})
+		require.NoError(t, err)
+		require.Nil(t, result.Violation)
+		require.GreaterOrEqual(t, result.Height, uint64(MinHeight))
+	})
 }
 
 func TestHealthyCollectorsReplaceDirectVotesAndProbes(t *testing.T) {

@@ -29,6 +29,21 @@ func requireFullSchedule(t testing.TB, result Result) {
 	require.Positive(t, result.Counters["branch/activation"])
 }
 
+// runRandomSchedules runs check in parallel on scheduleCount seeds for each seed that the flags select.
+func runRandomSchedules(t *testing.T, scheduleCount uint64, check func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for index := range scheduleCount * *seedCountFlag {
+		seed := scheduleCount**firstSeedFlag + index
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if testing.Short() && index > 0 {
+				t.Skip("one schedule suffices for the race detector")
+			}
+			t.Parallel()
+			check(t, seed)
+		})
+	}
+}
+
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	seedCount := 25 * *seedCountFlag
