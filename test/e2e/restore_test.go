@@ -27,12 +27,11 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 		n.applyAction(scenario.Kill, index)
 	}
 
+	// The subtests are serial, because a verification locks the backup that they share.
 	t.Run("incomplete backup", func(t *testing.T) {
-		t.Parallel()
 		requireDamagedBackupsAreRefused(t, full, n.getHome(1))
 	})
 	t.Run("archive", func(t *testing.T) {
-		t.Parallel()
 		home := n.getHome(returning)
 		editConfig(t, home, func(settings *config.Config) { settings.Sync.AllowSnapshots = false })
 		restoreBackup(t, home, base)
@@ -56,12 +55,10 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 		require.Equal(t, []any{uint64(1), restored.BlockHash}, []any{joined.EarliestHeight, joined.BlockHash})
 	})
 	t.Run("older blocks of a validator", func(t *testing.T) {
-		t.Parallel()
 		expected := fmt.Sprintf("an archive or this node holds blocks 1 to %d", verifyBackup(t, stateOnly).EarliestHeight-1)
 		require.Contains(t, restoreBackup(t, n.getHome(2), stateOnly), expected)
 	})
 	t.Run("repeated", func(t *testing.T) {
-		t.Parallel()
 		home := n.getHome(3)
 		height := readStoredHeight(t, home)
 		restoreBackup(t, home, base)
