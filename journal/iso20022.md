@@ -70,6 +70,15 @@ One run of the command with both keys and 100,000 transactions, beside four vali
 
 A request that is killed after it has closed IDs leaves them to its own row. With the other row, those transactions are `PDNG`: 81,920 of 100,000 in that run, where the other 18,080 were paid once.
 
+A review with real gateways found four defects that the model's tests had no message for:
+
+- A pacs.028 with the old row read the closed ID as a failure, and gave `RJCT DS02` for a payment that the new account had reserved.
+- A new account that had not migrated gave `RJCT` for what the former had paid.
+- A resent pacs.008 stayed `PDNG` if the former account was only watched.
+- Customers with rows and accounts of their own all registered their bank, which is the first agent of their pacs.008. Without any changed row, each payment closed its ID in every other customer's account, and the second customer with an `EndToEndId` got `AM05`. With 100 customers, 1,000 reservations needed 99,000 cancels and 16.1 s. An account that a later identifier selects now registers that row, and they take 1.0 s. Registering every `DbtrAcct` instead would have cost a bank that pays for all its customers one cancel for each of them.
+
+With four validators and the gateway on three busy cores, a pain.001 of 100 registered debtors took 3.0 s at a gateway with 100 accounts, and 4.0 to 5.0 s with 998. One of a single debtor took 2.0 s at both.
+
 A pacs.004 cannot pay twice in this way, because only the original's payee can return it. But after a changed row it found no original, and gave `RJCT` for a return that was paid. That is `PDNG` now.
 
 The tests in `internal/gateway` run the service against a model of the ledger, and choose the order of all its calls, with crashes that leave signed transactions behind. With the earlier mechanism, the first seed of the property test paid twice. With this one, 15,000 seeds passed, of which the suite runs 500. Eight defects were inserted one at a time. The tests found seven, and a test was added for the eighth, which was a repeated identity that does not wait for its first.

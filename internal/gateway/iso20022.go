@@ -62,8 +62,8 @@ type execution struct {
 	holds map[holdKey]*client.HoldState
 	// registrationErrors has the accounts that must not pay, because registerDebtors has failed.
 	registrationErrors map[protocol.Address]error
-	// debtorAccounts has the results of findDebtorAccounts by Transaction.Debtor.
-	debtorAccounts map[string][]protocol.Address
+	// registeredAccounts has the results of findDebtorAccounts.
+	registeredAccounts map[iso20022.Registration][]protocol.Address
 	// answeredAt is the time since startedAt at which the ledger last decided a transaction.
 	startedAt             time.Time
 	answeredAt, doneCount atomic.Int64

@@ -82,8 +82,7 @@ func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.T
 	} else if mode, err := e.ledger.GetPaymentMode(ctx, d.address); err != nil {
 		return d.transactions, err
 	} else if mode != client.PaymentModeRecords {
-		setOutcomes(d.transactions, newRejectedOutcome(iso20022.NewReason(iso20022.CodeForbidden, "account %s has not migrated: run `nerova account migrate`", d.address)))
-		return nil, nil
+		return e.rejectUnmigrated(ctx, d)
 	} else if err := e.readDebtor(ctx, d); err != nil {
 		return d.transactions, err
 	}
@@ -112,6 +111,19 @@ func (e *execution) selectDue(ctx context.Context, d *debtor) (due []*iso20022.T
 		}
 	}
 	return e.withholdUnfunded(d, due), nil
+}
+
+// rejectUnmigrated is selectDue for an account that cannot pay. A former account of its debtors may have paid.
+func (e *execution) rejectUnmigrated(ctx context.Context, d *debtor) ([]*iso20022.Transaction, error) {
+	if err := e.catchUp(ctx); err != nil {
+		return d.transactions, err
+	}
+	defect := iso20022.NewReason(iso20022.CodeForbidden, "account %s has not migrated: run `nerova account migrate`", d.address)
+	for _, transaction := range d.transactions {
+		transaction.Defect = defect
+	}
+	e.rejectUnlessUsed(ctx, d.address, d.transactions)
+	return nil, nil
 }
 
 // readDebtor reads in an order that a concurrent call with the same message cannot mislead.

@@ -27,7 +27,8 @@ func hasCode(err error, code Code) bool { return err != nil && ConvertError(err)
 func (e *execution) reserveCreditTransfer(ctx context.Context, transaction *iso20022.Transaction) (iso20022.Outcome, error) {
 	request := ReserveRequest{PaymentRequest: buildPaymentRequest(transaction), DurationMs: uint64(cmp.Or(e.HoldDuration, DefaultHoldDuration).Milliseconds())}
 	getHold := e.findHold
-	if e.holds[newHoldKey(request.From, request.PaymentID)] == nil {
+	// takeOverIDs selects an account without a key only if that has a record of the ID.
+	if e.holds[newHoldKey(request.From, request.PaymentID)] == nil && len(e.config.Accounts[request.From]) > 0 {
 		if outcome, err := e.Reserve(ctx, request); err != nil || outcome.Status != StatusConflict {
 			return e.translateDebit(ctx, outcome, err)
 		}
@@ -99,6 +100,14 @@ func (e *execution) findPayment(ctx context.Context, transaction *iso20022.Trans
 			outcome, err = e.GetStatus(ctx, StatusQuery{Identity: Identity{From: payer.Address, PaymentID: transaction.PaymentID}})
 		} else {
 			outcome, err = e.findHold(ctx, payer.Address, transaction.PaymentID)
+		}
+		if outcome.Status == StatusFailed {
+			// Another account may have paid an ID that is taken over.
+			if isTakenOver, err := e.isTakenOver(ctx, outcome); err != nil {
+				return Outcome{}, err
+			} else if isTakenOver {
+				outcome = Outcome{Status: StatusOpen}
+			}
 		}
 		if outcome.Status != StatusOpen && !hasCode(err, CodeNotFound) {
 			transaction.Payer = payer

@@ -22,9 +22,9 @@ import (
 // The ledger pays an ID once for each account, and the accounts file, which can change, selects the account.
 // So a request signs a transaction of a pain.001 or a pacs.008 only after these steps, in this order:
 //
-//  1. registerDebtors cancels the key of the transaction's debtor in the paying account.
-//  2. findDebtorAccounts reads that key in the other accounts of the gateway.
-//  3. takeOverIDs closes the payment ID in each account that has the key.
+//  1. registerDebtors cancels the key of the transaction's debtor, or those of its row, in the paying account.
+//  2. findDebtorAccounts reads, in the other accounts of the gateway, the keys that any accounts file would register.
+//  3. takeOverIDs closes the payment ID in each account that has one.
 //
 // Of two requests with different accounts, the one that registers later finds the other's account, provided that its gateway
 // has it. The ledger then decides between its cancel and the other's payment, which have one ID in one account.
@@ -88,40 +88,58 @@ func listDebtors(transactions []*iso20022.Transaction) []string {
 	return slices.Sorted(maps.Keys(debtors))
 }
 
-// visitRegistrations tells visit which of debtors account has registered.
-func (e *execution) visitRegistrations(ctx context.Context, account protocol.Address, debtors []string, visit func(debtor string, isRegistered bool)) error {
-	for batch := range slices.Chunk(debtors, maxStatusBatch) {
+// listRegistrations returns the distinct results of list for transactions, in their order.
+func listRegistrations(transactions []*iso20022.Transaction, list func(*iso20022.Transaction) []iso20022.Registration) (distinct []iso20022.Registration) {
+	isListed := map[iso20022.Registration]bool{}
+	for _, transaction := range transactions {
+		for _, registration := range list(transaction) {
+			if !isListed[registration] {
+				isListed[registration], distinct = true, append(distinct, registration)
+			}
+		}
+	}
+	return distinct
+}
+
+// readRegistrations returns those of registrations that account has.
+func (e *execution) readRegistrations(ctx context.Context, account protocol.Address, registrations []iso20022.Registration) (map[iso20022.Registration]bool, error) {
+	isRegistered := map[iso20022.Registration]bool{}
+	for batch := range slices.Chunk(registrations, maxStatusBatch) {
 		if e.isStalled(ctx) {
-			return errStalled
+			return nil, errStalled
 		}
 		keys := make([]protocol.IdempotencyKey, len(batch))
-		for index, debtor := range batch {
-			keys[index] = iso20022.DeriveDebtorKey(debtor)
+		for index, registration := range batch {
+			keys[index] = registration.DeriveKey()
 		}
 		statuses, err := e.ledger.GetKeyStatuses(ctx, account, keys)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		e.recordAnswer()
 		for index, status := range statuses {
-			visit(batch[index], status.Status != keyed.StatusOpen)
+			if status.Status != keyed.StatusOpen {
+				isRegistered[batch[index]] = true
+			}
 		}
 	}
-	return nil
+	return isRegistered, nil
 }
 
 // registerDebtors is step 1. An account that fails, such as one that has never held an asset, can still report statuses.
 func (e *execution) registerDebtors(ctx context.Context, valid []*iso20022.Transaction) {
 	groups := groupByPayer(valid)
 	e.registrationErrors = runForAccounts(sortAccounts(groups), func(account protocol.Address) error {
-		var keys []payment.AccountKey
-		err := e.visitRegistrations(ctx, account, listDebtors(groups[account]), func(debtor string, isRegistered bool) {
-			if !isRegistered {
-				keys = append(keys, payment.AccountKey{Account: account, Key: iso20022.DeriveDebtorKey(debtor)})
-			}
-		})
+		registrations := listRegistrations(groups[account], (*iso20022.Transaction).ListOwnRegistrations)
+		isRegistered, err := e.readRegistrations(ctx, account, registrations)
 		if err != nil {
 			return err
+		}
+		var keys []payment.AccountKey
+		for _, registration := range registrations {
+			if !isRegistered[registration] {
+				keys = append(keys, payment.AccountKey{Account: account, Key: registration.DeriveKey()})
+			}
 		}
 		return e.cancelKeys(ctx, groups[account][0], keys)
 	})
@@ -130,8 +148,8 @@ func (e *execution) registerDebtors(ctx context.Context, valid []*iso20022.Trans
 // findDebtorAccounts is step 2.
 func (e *execution) findDebtorAccounts(ctx context.Context) error {
 	var mutex sync.Mutex
-	e.debtorAccounts = map[string][]protocol.Address{}
-	debtors := listDebtors(e.message.Transactions)
+	e.registeredAccounts = map[iso20022.Registration][]protocol.Address{}
+	debtors := listRegistrations(e.message.Transactions, (*iso20022.Transaction).ListDebtorRegistrations)
 	failures := runForAccounts(e.ListAccounts(ctx), func(account protocol.Address) error {
 		hasOtherPayer := func(transaction *iso20022.Transaction) bool {
 			return transaction.Payer != nil && transaction.Payer.Address != account
@@ -139,15 +157,14 @@ func (e *execution) findDebtorAccounts(ctx context.Context) error {
 		if !slices.ContainsFunc(e.message.Transactions, hasOtherPayer) {
 			return nil
 		}
-		err := e.visitRegistrations(ctx, account, debtors, func(debtor string, isRegistered bool) {
-			if isRegistered {
-				mutex.Lock()
-				defer mutex.Unlock()
-				e.debtorAccounts[debtor] = append(e.debtorAccounts[debtor], account)
-			}
-		})
+		registrations, err := e.readAccountRegistrations(ctx, account, debtors)
 		if connect.CodeOf(err) == connect.CodePermissionDenied { // With a node token that excludes account, no copy of this gateway pays from it.
 			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for registration := range registrations {
+			e.registeredAccounts[registration] = append(e.registeredAccounts[registration], account)
 		}
 		return err
 	})
@@ -157,11 +174,29 @@ func (e *execution) findDebtorAccounts(ctx context.Context) error {
 	return nil
 }
 
-// listOtherAccounts returns the accounts besides transaction.Payer that have registered its debtor.
+// readAccountRegistrations is readRegistrations for debtors, and then for the rows of those that account has registered in part.
+func (e *execution) readAccountRegistrations(ctx context.Context, account protocol.Address, debtors []iso20022.Registration) (map[iso20022.Registration]bool, error) {
+	isRegistered, err := e.readRegistrations(ctx, account, debtors)
+	if len(isRegistered) == 0 || e.message.Type != iso20022.TypeCreditTransfer {
+		return isRegistered, err
+	}
+	rows, err := e.readRegistrations(ctx, account, listRegistrations(e.message.Transactions, func(transaction *iso20022.Transaction) []iso20022.Registration {
+		if !isRegistered[transaction.GetAnyRowRegistration()] {
+			return nil
+		}
+		return transaction.ListRowRegistrations()
+	}))
+	maps.Copy(isRegistered, rows)
+	return isRegistered, err
+}
+
+// listOtherAccounts returns the accounts besides transaction.Payer that have registered its debtor, or one of its rows.
 func (e *execution) listOtherAccounts(transaction *iso20022.Transaction) (others []protocol.Address) {
-	for _, account := range e.debtorAccounts[transaction.Debtor] {
-		if account != transaction.Payer.Address {
-			others = append(others, account)
+	for _, registration := range append(transaction.ListRowRegistrations(), iso20022.Registration{Debtor: transaction.Debtor}) {
+		for _, account := range e.registeredAccounts[registration] {
+			if account != transaction.Payer.Address && !slices.Contains(others, account) {
+				others = append(others, account)
+			}
 		}
 	}
 	return others
@@ -283,13 +318,19 @@ func (e *execution) translateDebit(ctx context.Context, outcome Outcome, err err
 	if err != nil || outcome.Status != StatusFailed {
 		return translateOutcome(outcome, err)
 	}
-	status, err := runCall(ctx, e.Service, func(ctx context.Context) (client.KeyStatus, error) {
-		return e.ledger.GetKeyStatus(ctx, outcome.Payer, record.DeriveKey(outcome.PaymentID))
-	})
-	if err == nil && status.Record.Status != record.StatusCanceled {
+	isTakenOver, err := e.isTakenOver(ctx, outcome)
+	if isTakenOver {
 		return takenOverOutcome, nil
 	}
 	return translateOutcome(outcome, err)
+}
+
+// isTakenOver reports whether step 3 has closed the ID of failure, which has StatusFailed.
+func (e *execution) isTakenOver(ctx context.Context, failure Outcome) (bool, error) {
+	status, err := runCall(ctx, e.Service, func(ctx context.Context) (client.KeyStatus, error) {
+		return e.ledger.GetKeyStatus(ctx, failure.Payer, record.DeriveKey(failure.PaymentID))
+	})
+	return err == nil && status.Record.Status != record.StatusCanceled, err
 }
 
 // cancelKeys closes keys. Each cancel names the asset of transaction, or another that its account has held.

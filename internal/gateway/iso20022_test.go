@@ -40,6 +40,8 @@ type gatewaySetup struct {
 	accounts        []protocol.Address
 	readOnlyAccount protocol.Address
 	lacksPayee      bool
+	// customers has further rows.
+	customers map[string]protocol.Address
 }
 
 // messageTest sends each message to a gateway of its own.
@@ -74,6 +76,9 @@ func (m *messageTest) startRequest(setup gatewaySetup, document string) *message
 	}
 	if !setup.lacksPayee {
 		rows += fmt.Sprintf("%s,%s\n", isotest.PayeeIBAN, payeeAccount)
+	}
+	for identifier, address := range setup.customers {
+		rows += fmt.Sprintf("%s,%s\n", identifier, address)
 	}
 	accounts, err := iso20022.ReadAccounts(strings.NewReader(rows))
 	require.NoError(m.t, err)

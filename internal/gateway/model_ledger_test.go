@@ -23,6 +23,8 @@ type modelLedger struct {
 	balances     map[protocol.Address]protocol.Amount
 	records      map[payment.AccountKey]modelRecord
 	canceledKeys map[payment.AccountKey]bool
+	// unmigratedAccount is zero, or has client.PaymentModeUnmigrated.
+	unmigratedAccount protocol.Address
 	// debits has the payments and the reservations that have succeeded.
 	debits []client.Payment
 
@@ -144,8 +146,15 @@ func (modelClient) GetAssets(context.Context, ...client.Option) ([]protocol.Asse
 	return []protocol.Asset{{Code: "EUR", Scale: 2}}, nil
 }
 
-func (modelClient) GetPaymentMode(context.Context, protocol.Address) (client.PaymentMode, error) {
+func (c modelClient) GetPaymentMode(_ context.Context, account protocol.Address) (client.PaymentMode, error) {
+	if account == c.ledger.unmigratedAccount {
+		return client.PaymentModeUnmigrated, nil
+	}
 	return client.PaymentModeRecords, nil
+}
+
+func (c modelClient) GetPaymentStatus(ctx context.Context, p client.Payment) (client.Resolution, error) {
+	return awaitCall(ctx, c, fmt.Sprint("GetPaymentStatus ", p.From, p.ID), func() client.Resolution { return c.ledger.resolvePayment(p) })
 }
 
 func (modelClient) SelectCancelAsset(_ context.Context, _ protocol.Address, asset protocol.AssetID) protocol.AssetID {

@@ -127,3 +127,12 @@ pain-AUFJVLJBTSU5DLY6ERSQS3 1d60281f13124012
 RtrId-S6D3CXD63ASEMY7RPRDY4F 2e46147a9911bc2677519a1d1fcea97c:0 b6585f8ea3b76ddd882a34a0d4fd5fb7:194
 `, actual)
 }
+
+func TestRegistrationsOfARowAreFrozen(t *testing.T) {
+	transaction := Transaction{Debtor: isotest.PayerBIC, payerRow: isotest.PayerIBAN}
+	var actual string
+	for _, registration := range transaction.ListOwnRegistrations() {
+		actual += fmt.Sprintln(registration.DeriveKey())
+	}
+	require.Equal(t, "3e79b82d62e38de9fbffa90edc3b14ff:0\n5dea6d0febe1dec9fcf764d0ec4c1db0:0\n", actual)
+}

@@ -122,7 +122,12 @@ var hopElements = []string{"PmtId", "InstgAgt", "InstdAgt", "IntrBkSttlmDt", "St
 func (r *messageReader) readCreditTransfer(source *element, instructing, instructed []string) *Transaction {
 	transaction := &Transaction{References: r.readReferences(r.findElement(source, "PmtId"), "")}
 	payers := slices.Concat(instructing, r.listChain(source, "Dbtr"))
-	transaction.Debtor = cmp.Or(payers...)
+	if len(payers) > 0 {
+		transaction.Debtor, transaction.furtherPayers = payers[0], payers[1:]
+	}
+	if index := slices.IndexFunc(payers, func(payer string) bool { return r.options.Accounts.FindParty(payer) != nil }); index > 0 {
+		transaction.payerRow = payers[index]
+	}
 	payeeDefect := r.identifyPayment(transaction, payers,
 		slices.Concat(instructed, r.listAgents(r.findElement(source, "IntrmyAgt1")), r.listChain(source, "Cdtr")))
 	transaction.Defect = cmp.Or(transaction.Defect, payeeDefect)

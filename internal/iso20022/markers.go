@@ -40,3 +40,52 @@ func DeriveDebtorKey(debtor string) protocol.IdempotencyKey {
 	hash := hashFields("debtor", debtor)
 	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
 }
+
+// Registration is what an account cancels a key for before it pays.
+//
+// The customers of one bank share the first agent of their pacs.008, but may each have a row and an account. Such an account
+// therefore registers only its Row. It also registers anyRow, so that a request reads the rows in no other account.
+type Registration struct {
+	Debtor string
+	// Row is empty if the account pays for all of Debtor.
+	Row string
+}
+
+// anyRow is no identifier, because XML has no such character.
+const anyRow = "\x00"
+
+// DeriveKey returns the key whose cancel records r.
+func (r Registration) DeriveKey() protocol.IdempotencyKey {
+	if r.Row == "" {
+		return DeriveDebtorKey(r.Debtor)
+	}
+	hash := hashFields("debtor", r.Debtor, r.Row)
+	return protocol.IdempotencyKey{Series: protocol.Series(hash[:])}
+}
+
+// ListOwnRegistrations returns those that t.Payer needs before it pays t.
+func (t *Transaction) ListOwnRegistrations() []Registration {
+	if t.payerRow == "" {
+		return []Registration{{Debtor: t.Debtor}}
+	}
+	return []Registration{{t.Debtor, anyRow}, {t.Debtor, t.payerRow}}
+}
+
+// ListDebtorRegistrations returns those of which an account has at least one if it has paid t, under any accounts file.
+func (t *Transaction) ListDebtorRegistrations() []Registration {
+	if len(t.furtherPayers) == 0 {
+		return []Registration{{Debtor: t.Debtor}}
+	}
+	return []Registration{{Debtor: t.Debtor}, t.GetAnyRowRegistration()}
+}
+
+// GetAnyRowRegistration returns the one without which an account has paid under none of ListRowRegistrations.
+func (t *Transaction) GetAnyRowRegistration() Registration { return Registration{t.Debtor, anyRow} }
+
+// ListRowRegistrations returns one for each identifier after t.Debtor with which an accounts file can select the payer of t.
+func (t *Transaction) ListRowRegistrations() (registrations []Registration) {
+	for _, identifier := range t.furtherPayers {
+		registrations = append(registrations, Registration{t.Debtor, identifier})
+	}
+	return registrations
+}

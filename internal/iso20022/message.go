@@ -73,6 +73,9 @@ type Transaction struct {
 	PaymentID string
 	// Debtor is the message's own name for the payer: the debtor's account in a pain.001, and the first agent or account in a pacs.008.
 	Debtor string
+	// furtherPayers are the identifiers of a pacs.008's payer that follow Debtor. payerRow is the one that has selected Payer, if any.
+	furtherPayers []string
+	payerRow      string
 	// Payer and Payee are nil if Accounts lacks them. In a pacs.004, they are those of the original payment.
 	Payer, Payee *Party
 	Money

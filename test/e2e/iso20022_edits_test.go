@@ -79,6 +79,7 @@ func checkChangedPayerRow(t *testing.T, banks *bankPair) {
 		payer.requireStatuses("outgoing", document, expected)
 		stale.requireStatuses("outgoing", document, "PDNG")
 	}
+	stale.requireStatuses("outgoing", isotest.FormatStatusRequest(isotest.Payment{TransactionID: "T-3"}, unfunded), "PDNG NOOR", "RJCT DS02")
 	require.Equal(t, "998000", banks.getUnits(newAddress, 0))
 	require.Equal(t, "998000", banks.getUnits(banks.payerAddress, 0))
 	banks.requireReceived(30_00)
