@@ -72,8 +72,18 @@ type relabeledOperation struct {
 
 func (o relabeledOperation) Format() protocol.Format { return o.format }
 
-// submitForRefusal uses the JSON API, because the SDK cannot send undecodable bytes.
+// submitForRefusal repeats the submission while the node is unavailable, as one is that has fallen a few blocks behind.
 func submitForRefusal(t *testing.T, endpoint string, encoded []byte) protocol.RefusalCode {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		if code := submitOnceForRefusal(t, endpoint, encoded); code != protocol.RefusalUnavailable || time.Now().After(deadline) {
+			return code
+		}
+	}
+}
+
+// submitOnceForRefusal uses the JSON API, because the SDK cannot send undecodable bytes.
+func submitOnceForRefusal(t *testing.T, endpoint string, encoded []byte) protocol.RefusalCode {
 	t.Helper()
 	service := nerovav1connect.NewLedgerServiceClient(http.DefaultClient, endpoint, connect.WithProtoJSON())
 	_, err := service.Submit(t.Context(), &nerovav1.SubmitRequest{Transaction: encoded})

@@ -210,11 +210,13 @@ func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 	hasMode := func(mode nodeinfo.Mode) func(*nerovav1.GetStatusResponse) bool {
 		return func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == string(mode) }
 	}
+	// A node that the machine delays for a few blocks catches up briefly.
+	hasCaughtUp := func(status *nerovav1.GetStatusResponse) bool { return !hasMode(nodeinfo.ModeCatchingUp)(status) }
 
 	second := startStandaloneNode(t, latestRelease, key, run.Genesis, settings)
 	waitForNodeStatus(t, second.client, 0, hasMode(nodeinfo.ModeDuplicateKey))
 	run.waitForBlocks(5)
-	require.EqualValues(t, nodeinfo.ModeVoting, run.getStatus(target).GetMode())
+	require.EqualValues(t, nodeinfo.ModeVoting, run.waitForStatus(target, hasCaughtUp).GetMode())
 	second.Kill()
 	require.Empty(t, readSigningRecord(t, second.home).Ballots)
 
@@ -226,7 +228,9 @@ func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 	run.applyAction(scenario.Resume, target)
 	run.waitForMode(nodeinfo.ModeDuplicateKey, target)
 	run.waitForBlocks(3)
-	require.EqualValues(t, nodeinfo.ModeVoting, waitForNodeStatus(t, standby.client, 0, (*nerovav1.GetStatusResponse).GetIsCurrent).GetMode())
+	require.EqualValues(t, nodeinfo.ModeVoting, waitForNodeStatus(t, standby.client, 0, func(status *nerovav1.GetStatusResponse) bool {
+		return status.GetIsCurrent() && hasCaughtUp(status)
+	}).GetMode())
 
 	run.requirePromises()
 }
