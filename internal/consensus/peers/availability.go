@@ -73,7 +73,7 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 	switch {
 	case v.ExceedsOneThird(func(index int) bool { return v.members[index].reportsDuplicate }):
 		availability = Availability{Mode: nodeinfo.ModeDuplicateKey, Reason: "peers are connected to another process with this node's key"}
-	case t.networkHeight > v.height && !p.isTrailingFollowerCurrent(now, conditions):
+	case v.IsOutdated() && !p.isTrailingFollowerCurrent(now, conditions):
 		availability = Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("height is %d of %d", t.getHeadHeight(), t.networkHeight)}
 	case !v.IsValidator():
 		return p.computeFollowerAvailability(now, conditions)

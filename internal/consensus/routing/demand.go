@@ -49,12 +49,17 @@ func (r *Router) hasLinkedQuorum(now time.Duration) bool {
 	})
 }
 
+// needsTunnels is false while this node downloads blocks. It hears no round then, and needs a session with only one source.
+func (r *Router) needsTunnels(now time.Duration) bool {
+	return !r.current.IsOutdated() && !r.hasLinkedQuorum(now)
+}
+
 // sendLinkQuery asks a neighbor about the members that have lacked a session for longer than a restart takes.
 func (r *Router) sendLinkQuery(now time.Duration) effect.List {
 	if !r.isOnDemand || now < r.queryAt {
 		return nil
 	}
-	if r.queryAt = now + queryInterval; r.hasLinkedQuorum(now) {
+	if r.queryAt = now + queryInterval; !r.needsTunnels(now) {
 		return nil
 	}
 	var query wire.LinkQuery
@@ -90,7 +95,7 @@ func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.Lin
 		switch other := r.membersByID[id]; {
 		case other == nil || other == r.self || now < r.computeAdvertisedTime(other):
 		case query.IsReply:
-			if !r.hasLinkedQuorum(now) {
+			if r.needsTunnels(now) {
 				r.activeUntil = now + demandDuration
 			}
 			return append(r.probeLink(now, other), r.requestUpdate(now)...)

@@ -68,3 +68,60 @@ func TestLargeSetRoutesToARestartedValidatorBehindABrokenSession(t *testing.T) {
 	require.True(t, n.isDelivered(p[0], restarted))
 	require.True(t, n.isDelivered(restarted, p[0]))
 }
+
+func TestStalledRoundOfALargeSetRepeatsLinkStatesToOneMember(t *testing.T) {
+	// Only the first two processes lack a session, so they are active.
+	const processCount, repetitionCount = 12, 20
+	var links [][2]int
+	for first := range processCount {
+		for second := max(first+1, 2); second < processCount; second++ {
+			links = append(links, [2]int{first, second})
+		}
+	}
+	n, p := newPartialNetwork(t, largeMemberCount, slices.Repeat([]int{5}, processCount), links...)
+	n.runFor(15 * time.Second)
+	sentCount := 0
+	n.interceptPacket = func(packet *testPacket) bool {
+		if packet.from == p[0] && packet.message.Kind() == wire.KindLinkStates {
+			sentCount++
+		}
+		return true
+	}
+	for range repetitionCount {
+		p[0].perform(p[0].RepeatLinkStates(n.now))
+		n.runFor(time.Second)
+	}
+	require.LessOrEqual(t, sentCount, repetitionCount)
+	require.True(t, n.isDelivered(p[0], p[1]))
+}
+
+func TestStalledRoundOfALargeSetRepairsALostLinkState(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, lineOfThree...)
+	n.interceptPacket = func(packet *testPacket) bool { return packet.message.Kind() != wire.KindLinkStates }
+	n.runFor(15 * time.Second)
+	require.False(t, n.isDelivered(p[0], p[2]))
+
+	n.interceptPacket = nil
+	// Each member gets two repetitions, because the relay forwards only what it has been sent again.
+	for range 2 * largeMemberCount {
+		for _, process := range p {
+			process.perform(process.RepeatLinkStates(n.now))
+		}
+		n.runFor(time.Second)
+	}
+	require.True(t, n.isDelivered(p[0], p[2]))
+}
+
+func TestValidatorOfALargeSetStaysPassiveUntilItHasCaughtUp(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, lineOfThree...)
+	p[0].table.BeginHeight(n.now, p[0].current, p[0].current)
+	p[0].table.Advance(n.now, true, 100)
+	n.runFor(30 * time.Second)
+	require.True(t, p[0].isPassive)
+	require.False(t, p[2].isPassive)
+	require.Zero(t, p[0].queryCount)
+
+	p[0].table.Advance(n.now, true, 0)
+	n.runFor(5 * time.Second)
+	require.True(t, n.isDelivered(p[0], p[2]))
+}
