@@ -13,6 +13,9 @@ func (e *Exchange) BroadcastVote(now time.Duration, voteType protocol.VoteType, 
 	if e.ownVotes[voteType] = message; voteType != protocol.VoteProposal {
 		e.subscription.scheduleRetry(now)
 	}
+	if voteType == protocol.VoteTimeout {
+		e.subscription.submittedCertificate = nil
+	}
 	return e.RouteBroadcasts(now, e.sendVote(message, e.view.OtherKeys()))
 }
 
@@ -87,7 +90,7 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 				effects.Add(e.signNotice(now, wire.Notice{Type: wire.NoticeAcknowledgement, Acknowledged: string(message.Acknowledged)}, addNotice)...)
 			}
 			if message.Certificate != nil {
-				certificate = e.state.HighestCertificate()
+				certificate = e.selectCertificate(e.state.HighestCertificate())
 			}
 		case wire.Complaint:
 			if previous, found := e.findOwnNotice(wire.NoticeComplaint); !found || previous.Statement.Round < message.Round {

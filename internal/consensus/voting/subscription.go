@@ -17,6 +17,9 @@ const (
 	subscriptionSize = 2
 	// replyTimeout plus a round trip is how long the collectors may all stay silent after a bundle, before they are replaced.
 	replyTimeout = 200 * time.Millisecond
+	// In a large set, each silence after the first at a height doubles replyTimeout, at most maxReplyDoublingCount times. A new
+	// collector answers with all statements of the height, so a fixed timeout would keep saturated collectors saturated.
+	maxReplyDoublingCount = 4
 	// retryDelay is how long after a vote or a complaint a validator begins to submit it to further collectors,
 	// unless the height has advanced. That bypasses collectors that answer but share nothing.
 	retryDelay = 300 * time.Millisecond
@@ -37,6 +40,11 @@ type subscription struct {
 	progressAt time.Duration
 	// replyDeadline is zero once a collector has sent a bundle after this node's last.
 	replyDeadline time.Duration
+	// silenceCount is how often replyDeadline has passed in a large set.
+	silenceCount int
+	// submittedCertificate has been sent with the latest timeout. repetitionCount counts the repetitions that could have carried it again.
+	submittedCertificate *protocol.VerifiedCertificate
+	repetitionCount      int
 	// votedAt is the time of the latest new vote or complaint. retryAt is zero before the first.
 	votedAt, retryAt time.Duration
 }
@@ -61,7 +69,11 @@ func (e *Exchange) AdvanceSubscription(now time.Duration) (effects effect.List) 
 	if e.collectors == nil || !e.relaysAll && (e.state.CommitCertificate() != nil || e.state.Round() > 0) {
 		return nil
 	}
-	if !slices.ContainsFunc(s.collectors, e.canCollect) || s.replyDeadline != 0 && now >= s.replyDeadline {
+	isSilent := s.replyDeadline != 0 && now >= s.replyDeadline
+	if isSilent && e.view.IsLarge() {
+		s.silenceCount++
+	}
+	if isSilent || !slices.ContainsFunc(s.collectors, e.canCollect) {
 		effects = e.replaceCollectors(now)
 	} else if s.replyDeadline != 0 {
 		effects.Add(effect.Wake{At: s.replyDeadline})
@@ -75,7 +87,7 @@ func (e *Exchange) AdvanceSubscription(now time.Duration) (effects effect.List) 
 	if now >= s.retryAt {
 		s.retryAt = now + min(max((now-s.votedAt)/3, minRepairInterval), maxRepairInterval)
 		if further := e.selectCollectors(now, s.collectors); len(further) > 0 {
-			effects.Send(e.buildOwnBundle(wire.BundleSubmit), listKeys(further)...)
+			effects.Send(e.buildOwnBundle(wire.BundleSubmit, e.selectCertificate(e.findTimeoutCertificate())), listKeys(further)...)
 		}
 	}
 	return append(effects, effect.Wake{At: s.retryAt})
@@ -88,7 +100,7 @@ func (e *Exchange) replaceCollectors(now time.Duration) (effects effect.List) {
 	if ended := slices.DeleteFunc(previous, func(other *peers.Peer) bool { return slices.Contains(s.collectors, other) }); len(ended) > 0 {
 		effects.Send(wire.Bundle{Height: e.view.Height(), Stage: wire.BundleSubmit}, listKeys(ended)...)
 	}
-	return append(effects, e.sendToSubscription(now, e.buildOwnBundle(wire.BundleSubscribe))...)
+	return append(effects, e.sendToSubscription(now, e.buildOwnBundle(wire.BundleSubscribe, e.findTimeoutCertificate()))...)
 }
 
 // canCollect reports whether other is connected, and uses collectors in a set such as this.
@@ -133,12 +145,30 @@ func (e *Exchange) sendToSubscription(now time.Duration, bundle wire.Bundle) eff
 		return nil
 	}
 	s.roundTrip = s.collectors[0].RoundTrip()
-	s.replyDeadline = cmp.Or(s.replyDeadline, now+replyTimeout+s.roundTrip)
+	timeout := replyTimeout << min(max(s.silenceCount-1, 0), maxReplyDoublingCount)
+	s.replyDeadline = cmp.Or(s.replyDeadline, now+timeout+s.roundTrip)
 	return append(effect.SendTo(bundle, listKeys(s.collectors)...), effect.Wake{At: s.replyDeadline})
 }
 
-// buildOwnBundle returns this node's latest statement of each type.
-func (e *Exchange) buildOwnBundle(stage wire.BundleStage) wire.Bundle {
+// selectCertificate returns certificate if the next bundle must carry it, and otherwise nil. It has 44 kB at 1,000 validators,
+// so only one in View.NetworkScale repetitions does. The validators take turns, and any one of them informs a collector.
+func (e *Exchange) selectCertificate(certificate *protocol.VerifiedCertificate) *protocol.VerifiedCertificate {
+	s := &e.subscription
+	if certificate == nil {
+		return nil
+	}
+	if certificate != s.submittedCertificate {
+		s.submittedCertificate = certificate
+		return certificate
+	}
+	if s.repetitionCount++; (s.repetitionCount+e.view.SelfIndex())%e.view.NetworkScale() != 0 {
+		return nil
+	}
+	return certificate
+}
+
+// buildOwnBundle returns this node's latest statement of each type. certificate may be nil.
+func (e *Exchange) buildOwnBundle(stage wire.BundleStage, certificate *protocol.VerifiedCertificate) wire.Bundle {
 	var own outbox
 	for _, message := range e.ownVotes {
 		if vote, isVote := message.(wire.Vote); isVote && (e.relaysAll || vote.Vote.Round == 0 && vote.Vote.Type != protocol.VoteTimeout) {
@@ -150,7 +180,7 @@ func (e *Exchange) buildOwnBundle(stage wire.BundleStage) wire.Bundle {
 			own.addNotice(notice)
 		}
 	}
-	return own.buildBundle(e.view.Height(), stage, e.findTimeoutCertificate())
+	return own.buildBundle(e.view.Height(), stage, certificate)
 }
 
 func measureRoundTrips(collectors []*peers.Peer) map[*peers.Peer]time.Duration {
