@@ -72,10 +72,33 @@ type timeoutTally struct {
 	validators *protocol.ValidatorSet
 	// endedRounds[i] is the number of rounds that validator i has timed out of.
 	endedRounds []uint64
+	// groups sums the power for each value of endedRounds but zero, the highest first.
+	groups []timeoutGroup
 }
 
+type timeoutGroup struct{ endedRounds, power uint64 }
+
 func (t *timeoutTally) add(vote protocol.Vote) {
-	t.endedRounds[vote.ValidatorIndex] = max(t.endedRounds[vote.ValidatorIndex], uint64(vote.Round)+1)
+	previous, ended := t.endedRounds[vote.ValidatorIndex], uint64(vote.Round)+1
+	if ended <= previous {
+		return
+	}
+	t.endedRounds[vote.ValidatorIndex] = ended
+	power := t.validators.At(int(vote.ValidatorIndex)).Power
+	if position, found := t.findGroup(previous); found {
+		if t.groups[position].power -= power; t.groups[position].power == 0 {
+			t.groups = slices.Delete(t.groups, position, position+1)
+		}
+	}
+	position, found := t.findGroup(ended)
+	if !found {
+		t.groups = slices.Insert(t.groups, position, timeoutGroup{endedRounds: ended})
+	}
+	t.groups[position].power += power
+}
+
+func (t *timeoutTally) findGroup(endedRounds uint64) (position int, found bool) {
+	return slices.BinarySearchFunc(t.groups, endedRounds, func(group timeoutGroup, target uint64) int { return cmp.Compare(target, group.endedRounds) })
 }
 
 func (t *timeoutTally) hasTimedOut(validatorIndex int, round uint32) bool {
@@ -85,17 +108,10 @@ func (t *timeoutTally) hasTimedOut(validatorIndex int, round uint32) bool {
 // findHighestRound returns the highest round, not below minRound, for which the
 // power that timed out satisfies isEnough.
 func (t *timeoutTally) findHighestRound(minRound uint32, isEnough func(power uint64) bool) (uint32, bool) {
-	var indexes []int
-	for index := range t.endedRounds {
-		if t.hasTimedOut(index, minRound) {
-			indexes = append(indexes, index)
-		}
-	}
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(t.endedRounds[b], t.endedRounds[a]) })
 	var power uint64
-	for _, index := range indexes {
-		if power += t.validators.At(index).Power; isEnough(power) {
-			return uint32(t.endedRounds[index] - 1), true
+	for _, group := range t.groups {
+		if power += group.power; group.endedRounds > uint64(minRound) && isEnough(power) {
+			return uint32(group.endedRounds - 1), true
 		}
 	}
 	return 0, false

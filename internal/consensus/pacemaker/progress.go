@@ -39,13 +39,16 @@ type ProposalProgress struct {
 // or only the own one beside collectors, which can hide the others.
 func (p *Pacemaker) isNearQuorum(progress BlockProgress) bool {
 	round, validators, leadingPower := p.state.Round(), p.current.Validators(), p.computeLeadingPrevotePower(progress)
-	openPower := p.current.SumPower(func(index int) bool {
+	isHalfPrevoted := 2*leadingPower >= validators.TotalPower() || p.current.HasCollectors() && p.state.Step() >= protocol.VotePrevote
+	if !isHalfPrevoted || progress.IsCertifiedBlockRejected {
+		return false
+	}
+	isOpen := func(index int) bool {
 		_, hasPrevoted := p.state.FindVote(index, round, protocol.VotePrevote)
 		return !hasPrevoted && p.current.CanVote(index)
-	})
-	isSplit := !validators.IsQuorum(leadingPower+openPower) && !p.isRoundCertified()
-	isHalfPrevoted := 2*leadingPower >= validators.TotalPower() || p.current.HasCollectors() && p.state.Step() >= protocol.VotePrevote
-	return isHalfPrevoted && !isSplit && !p.hasAnyTimedOut(round) && !progress.IsCertifiedBlockRejected
+	}
+	isSplit := !p.isRoundCertified() && !validators.IsQuorum(leadingPower+p.current.SumPower(isOpen))
+	return !isSplit && !p.hasAnyTimedOut(round)
 }
 
 // findUncheckedAttempt returns the proposal of the current round's attempt while this node still fetches or checks its block.
