@@ -48,10 +48,15 @@ func (e *Exchange) sendVote(message wire.Message, recipients []protocol.PublicKe
 }
 
 // ResendVotes repeats the latest vote of each type, for RouteBroadcasts or OmitRelayed.
-// The timeout goes first, because it may open the round of the others.
+// The timeout goes first, because it may open the round of the others. A large set leaves a lost
+// proposal to AdvanceRepair: with a certificate, one broadcast to 1,000 validators takes 44 MB.
 func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect.List) {
 	for _, voteType := range [...]protocol.VoteType{protocol.VoteTimeout, protocol.VoteProposal, protocol.VotePrevote, protocol.VotePrecommit} {
-		if message := e.ownVotes[voteType]; message != nil {
+		switch message := e.ownVotes[voteType]; {
+		case message == nil:
+		case voteType == protocol.VoteProposal && len(recipients) > 1 && e.view.IsLarge():
+			effects.Add(e.sendVote(message, e.view.SelectDirect(recipients))...)
+		default:
 			effects.Add(e.sendVote(message, recipients)...)
 		}
 	}

@@ -91,3 +91,19 @@ func TestLargeSetReplacesSilentCollectorsAtGrowingIntervals(t *testing.T) {
 	const ms = time.Millisecond
 	require.Equal(t, []time.Duration{200 * ms, 400 * ms, 800 * ms, 1600 * ms, 3200 * ms, 6400 * ms, 9600 * ms}, v.runFor(10*time.Second, true))
 }
+
+func TestHaltedLargeSetRepeatsAProposalOnlyToAValidatorThatArrives(t *testing.T) {
+	v := newHaltedValidator(t)
+	countRecipients := func(effects effect.List) (count int) {
+		for _, requested := range effects {
+			if send, isSend := requested.(effect.Send); isSend && send.Message.Kind() == wire.KindProposal {
+				count += len(send.Recipients)
+			}
+		}
+		return count
+	}
+	otherKeys := v.view.OtherKeys()
+	require.Equal(t, len(otherKeys), countRecipients(v.BroadcastVote(v.now, protocol.VoteProposal, wire.Proposal{})))
+	require.Zero(t, countRecipients(v.RouteBroadcasts(v.now, v.ResendVotes(otherKeys...))))
+	require.Equal(t, 1, countRecipients(v.OmitRelayed(v.ResendVotes(otherKeys[0]))))
+}
