@@ -55,8 +55,11 @@ func (s *spreader) awaitsClaims(now time.Duration, height uint64, ranges map[pro
 		if claimed.latest >= height {
 			claimCount++
 		}
+		if claimCount == requiredCount {
+			return false
+		}
 	}
-	if claimCount == 0 || claimCount >= requiredCount {
+	if claimCount == 0 {
 		return false
 	}
 	if s.deadlines[height] == 0 {

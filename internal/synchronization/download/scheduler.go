@@ -121,9 +121,11 @@ func (s *Scheduler) PlanRequest(now time.Duration, item *Item, policy Policy) (*
 		return nil, nil
 	}
 	peer := s.selectSource(now, policy.MaxRequestsPerPeer, func(peer *source) bool {
+		if !isRequired && age < time.Duration(len(open))*(policy.HedgeDelay+hedgeLatencyFactor*peer.estimateLatency(now)) {
+			return false
+		}
 		previous := item.FindRequest(peer.key)
-		return policy.IsSource(peer.key) && (previous == nil || previous.attemptCount < policy.MaxAttemptsPerPeer) &&
-			(isRequired || age >= time.Duration(len(open))*(policy.HedgeDelay+hedgeLatencyFactor*peer.estimateLatency(now)))
+		return policy.IsSource(peer.key) && (previous == nil || previous.attemptCount < policy.MaxAttemptsPerPeer)
 	})
 	if peer == nil && isRequired {
 		return nil, ErrNoSource
