@@ -108,7 +108,7 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 	computeHeadExpiry := func(skew time.Duration) time.Duration {
 		return (now + maxAge - headAge + skew).Truncate(followerProbeInterval)
 	}
-	headExpiresAt := computeHeadExpiry(p.table.measureSkewAgainst(p.table.others, getEqualWeight))
+	headExpiresAt := computeHeadExpiry(computeSkew(p.table.listClocks(p.table.others), getEqualWeight))
 	for _, other := range p.table.others {
 		deadline = max(deadline, other.probeResults.leasedUntil)
 	}

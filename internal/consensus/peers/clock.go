@@ -1,7 +1,7 @@
 package peers
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 )
@@ -22,15 +22,16 @@ func measureClockStep(originMs uint64, now time.Duration, wallTimeMs uint64) tim
 func (t *Table) MeasureClockSkew() {
 	v := t.current
 	if !v.IsValidator() {
-		t.clockSkew = t.measureSkewAgainst(t.others, getEqualWeight)
+		t.clockSkew = computeSkew(t.listClocks(t.others), getEqualWeight)
 		// The median of two clocks may be the local one.
 		if keys := t.ListConnectedKeys(); len(keys) == 1 {
 			t.clockSkew = -t.byKey[keys[0]].ClockOffset()
 		}
 		return
 	}
-	t.clockSkew = t.measureSkewAgainst(v.members, getEqualWeight)
-	weightedSkew := t.measureSkewAgainst(v.members, func(peer *Peer) uint64 {
+	clocks := t.listClocks(v.members)
+	t.clockSkew = computeSkew(clocks, getEqualWeight)
+	weightedSkew := computeSkew(clocks, func(peer *Peer) uint64 {
 		index, _ := v.FindIndex(peer)
 		return v.validators.At(index).Power
 	})
@@ -43,23 +44,33 @@ func (t *Table) MeasureClockSkew() {
 
 func getEqualWeight(*Peer) uint64 { return 1 }
 
-// measureSkewAgainst returns the local clock minus the weighted median clock of this node and the
-// connected ones among others. Of two median clocks it takes the later one.
-func (t *Table) measureSkewAgainst(others []*Peer, getWeight func(*Peer) uint64) time.Duration {
-	totalWeight := getWeight(t.self)
-	weightsByOffset := map[time.Duration]uint64{0: totalWeight}
+type peerClock struct {
+	peer   *Peer
+	offset time.Duration
+}
+
+// listClocks returns the clocks of this node and of the connected ones among others, the earliest first.
+func (t *Table) listClocks(others []*Peer) []peerClock {
+	clocks := append(make([]peerClock, 0, len(others)+1), peerClock{peer: t.self})
 	for _, other := range others {
 		if info, isConnected := t.network.GetPeerInfo(other.key); isConnected {
-			weight := getWeight(other)
-			weightsByOffset[info.ClockOffset] += weight
-			totalWeight += weight
+			clocks = append(clocks, peerClock{other, info.ClockOffset})
 		}
 	}
-	offsets := slices.Sorted(maps.Keys(weightsByOffset))
-	for weight := weightsByOffset[offsets[0]]; 2*weight <= totalWeight; weight += weightsByOffset[offsets[0]] {
-		offsets = offsets[1:]
+	slices.SortFunc(clocks, func(a, b peerClock) int { return cmp.Compare(a.offset, b.offset) })
+	return clocks
+}
+
+// computeSkew returns the local clock minus the weighted median of clocks. Of two median clocks it takes the later one.
+func computeSkew(clocks []peerClock, getWeight func(*Peer) uint64) time.Duration {
+	var totalWeight uint64
+	for _, clock := range clocks {
+		totalWeight += getWeight(clock.peer)
 	}
-	return -offsets[0]
+	for weight := getWeight(clocks[0].peer); 2*weight <= totalWeight; weight += getWeight(clocks[0].peer) {
+		clocks = clocks[1:]
+	}
+	return -clocks[0].offset
 }
 
 // ClockSkew returns the local clock minus the median clock of the last MeasureClockSkew.
