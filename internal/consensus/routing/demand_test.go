@@ -125,3 +125,28 @@ func TestValidatorOfALargeSetStaysPassiveUntilItHasCaughtUp(t *testing.T) {
 	n.runFor(5 * time.Second)
 	require.True(t, n.isDelivered(p[0], p[2]))
 }
+
+func TestUnstableSessionsOfALargeSetCauseFewAdvertisements(t *testing.T) {
+	const unstableCount, secondCount = 8, 120
+	links := slices.Clone(lineOfThree)
+	for index := range unstableCount {
+		links = append(links, [2]int{0, 3 + index}, [2]int{1, 3 + index})
+	}
+	n, p := newPartialNetwork(t, largeMemberCount, slices.Repeat([]int{5}, 3+unstableCount), links...)
+	n.runFor(15 * time.Second)
+	sequences := map[uint64]bool{}
+	for second := range secondCount {
+		n.setSession(p[0], p[3+second%unstableCount], second/unstableCount%2 == 1)
+		n.runFor(time.Second)
+		sequences[p[0].self.state.Sequence] = true
+	}
+	sustainedInterval := sustainedIntervalFactor * advertisementIntervalPerMember * largeMemberCount
+	require.LessOrEqual(t, len(sequences), 1+advertisementBurstCount+int(secondCount*time.Second/sustainedInterval))
+	require.True(t, n.isDelivered(p[0], p[2]))
+
+	// The last change is still advertised.
+	n.runFor(2 * sustainedInterval)
+	for _, unstable := range p[3:] {
+		require.True(t, n.isDelivered(p[0], unstable))
+	}
+}
