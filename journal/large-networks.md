@@ -93,3 +93,48 @@ The third row ran an uncommitted first version of the fix for link states. The l
 A block committed 430 ms after its cutoff on average: 150 ms for the proposal, 130 for the prevotes and 110 for the precommits. Bundles took 16% of a validator's CPU time. Partitions, a lost quorum and the return of a third ran only with 220 validators. Mixed releases and faulty collectors ran only in the simulator, which did not finish one schedule of 1,000 validators in 17 minutes.
 
 These runs had a million accounts, or 100,000 at the lower rate. With 10 million, 23 validators need 25 GB, and they saturated one machine without any network.
+
+## A halt that sustained itself
+
+In [release 6's second run](release-6-fleet.md#1000-validators), two of the 60 machines lost 3 to 4 of their 8 cores to other virtual machines. The validators of one fell 170 blocks behind, so the kill of 333 left no quorum. They did not catch up in the halt, and over half of the others stopped answering status calls. No profile covers that halt, and no further run of that size followed. **That the causes below were the fleet's is therefore inferred.** Two facts support the first: nearly every validator that answered lacked a connection to another survivor, and in the 20 s around the kill many sent 2 to 4 MB/s at 0.3 to 0.4 core, beside others with 0.5 MB/s and 0.18 core.
+
+Release 5.1 has the same rules for link states, certificates and collectors. Its run of 1,000 never lost the quorum.
+
+| Cause | At 1,000 with a third down (calculated) | Change | Its gain alone |
+|---|---|---|---|
+| Without a quorum, one missing session makes a validator active, and a stalled round repeats its link state to every neighbor | 666 messages and 1.9 MB every 2.5 s from each validator | It repeats to one member | `faulttail -validators 240 -fault links -failed 82 -rate 300 -outage 20s -load 22s -first-seed 3`: from 92 link-state messages and 118 kB a second to about one and 7 kB. All else is 15 to 50 messages. The first block follows the outage after 1.1 s, as before |
+| Each lost session is advertised, and saturation loses sessions | The same, every 3 s | Five advertisements at that interval, then one in 24 s | 29 instead of 78 in a test of 201 members |
+| A validator that catches up hears no round, and so became active | It receives the states of all peers that it lacks, and opens their tunnels | It stays passive | Not measured |
+| Every step of a catch-up copied all peers' keys for each requested block | 6.5 MB for each step | No copy | From 8 to 16 ms to 0.12 ms, in three alternating runs of `BenchmarkFullWindowOfALargeSet` on a loaded machine |
+| Every repetition of a timeout carried the certificate | 4.5 MB/s to each collector | One in five does, in turns | 126 bundles of a minute carried it, and now a fifth do |
+| Silent collectors were replaced every 200 ms, and each new one sent all statements | About 250 kB for each replacement | The timeout doubles from the third pair on | 7 replacements in 10 s instead of 50 |
+| The proposer repeated its proposal to all | 44 MB a second if it has a certificate | Vote repair alone repeats it | It had sent 146 kB/s among 204 processes |
+| Once the proposal was 10 s old, every step read all peers' clocks | Five times the cost at 204 | No check after the timeout | It took 11% of the CPU time of 204 halted processes |
+| The highest timed-out round, the network height, the precommitters and a near quorum each took a pass over the set | 3 to 5% of a profile each | Kept incrementally, or skipped | Not measured apart |
+| Each height sorted round trips and clocks through maps | 1.8 ms (measured) | Slices | 0.6 ms |
+
+With 70 of 204 processes killed for 55 s on ten cores, a survivor used 0.060 core before these changes and 0.047 after them, in one run each on a busy machine. That run has no missing links, and so no link states. Both recovered, after gaps of 59.8 and 58.8 s, with two and five failed rounds from the launch on.
+
+The first guess was the certificates and backlogs, which had saturated the first run. But a halt has a certificate only if it begins between the prevotes and the commit, and neither measured halt had one. The first fix for link states covered only their repetition. At 1,000, updates are 2.5 s apart anyway, so changing sessions would have kept nearly the whole cost.
+
+Requiring a neighbor to see a quorum before it answers a link query would prevent most activations. It was not built, because a quorum that needs two relays would never find its paths.
+
+### A low load, beside release 5.1
+
+204 processes ran 300 tx/s with 2 s blocks on eight free cores, once for each release. Both saturated them and failed rounds, and release 6 had not finished when it was stopped after 88 s. So the runs compare only traffic. These are the messages and kB that the mean validator sent each second:
+
+| Kind | Release 5.1 | Release 6 | Growth with the set |
+|---|---|---|---|
+| Shards, or batches | 5 to 10; 75 to 136 | 34 to 46; 56 to 74 | None: each validator receives each batch once |
+| Bundles | About 40; 50 | About 30; 50 | Bytes in proportion |
+| Replies of vote repair | 1 to 4; 10 to 22 | 2 to 5; 12 to 23 | Bytes in proportion |
+| Headers for comparison | 1; 9 | 1; 9 | Bytes in proportion |
+
+Profiles of 30 validators showed 0.030 core at release 6, and 0.025 at 5.1. The additional messages are batches. Their number follows the load and not the set, so the lanes are unchanged. But a machine that 5.1 just fills is overloaded by release 6.
+
+### What remains
+
+- Release 6 has not passed the run of 1,000 validators, and no release has recovered from a lost quorum at that size.
+- Saturated validators ask three peers for the same missing votes every 120 ms, although their collectors are only late. That may explain why the median validator sent 9.7 instead of 5.1 Mbit/s during the restarts. Postponing repair while bundles arrive would help, but also delays a validator whose collectors pass on single votes, and no local run can measure the gain.
+- An activation still sends one link state to every neighbor, and each tunnel begins with a handshake.
+- A halted set still signs, relays and verifies a keepalive of every validator each second.
