@@ -48,7 +48,8 @@ type Config struct {
 	TrustsNodeState bool
 	// PlanMigration lets PayOnce and CancelPayment migrate an account once protocol version 6 is active, so that a
 	// program has no outage. It returns every payment ID that clients of release 4 have paid from the account,
-	// or none. A migration is final, and stops the account's clients of releases 4 and 5; see MigrateAccount.
+	// or []string{} if there is none; nil fails with ErrRelease4IDsRequired. A migration is final, and stops the
+	// account's clients of releases 4 and 5; see MigrateAccount.
 	PlanMigration func(account protocol.Address) (release4IDs []string, mayMigrate bool)
 	// TLS configures HTTPS; see LoadTLSConfig. A host:port endpoint uses HTTPS
 	// unless TLS is nil and the host is loopback.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -25,6 +26,10 @@ const (
 	// PaymentModeRecords means that the account accepts only the keyed formats of version 6.
 	PaymentModeRecords
 )
+
+// ErrRelease4IDsRequired means that a migration was not submitted, because its list of IDs is nil.
+var ErrRelease4IDsRequired = errors.New("release4IDs is nil: list the payment IDs that release 4 has paid from the account, " +
+	"which only the payer's own records have, or pass []string{} if it has paid none")
 
 // migrations lets the concurrent payments of an account share one migration.
 type migrations struct {
@@ -92,9 +97,27 @@ func (c *Client) GetPaymentMode(ctx context.Context, account protocol.Address) (
 	return PaymentModeRecords, nil
 }
 
+// CheckRelease4IDs returns ErrRelease4IDsRequired if release4IDs is nil and account still needs its migration.
+//
+// An ID of release 4 that the list omits can be paid again with other contents, and nil is also the value of a list that was
+// never loaded. The state cannot prove that there is no such ID: the keys are hashes, release 4 can pay until the migration,
+// and even an account without a balance may have minted as a former issuer.
+func (c *Client) CheckRelease4IDs(ctx context.Context, account protocol.Address, release4IDs []string) error {
+	if release4IDs != nil {
+		return nil
+	}
+	if mode, err := c.GetPaymentMode(ctx, account); err != nil {
+		return fmt.Errorf("%w (read the account's payment mode: %w)", ErrRelease4IDsRequired, err)
+	} else if mode != PaymentModeRecords {
+		return ErrRelease4IDsRequired
+	}
+	return nil
+}
+
 // MigrateAccount closes release4IDs, which must be every payment ID that clients of release 4 have paid from account, and
 // then ends the account's use of the keyed formats of version 4. account is as Payment.From. It returns the receipt of the
 // last transaction, and an error unless all have succeeded. The call is safe to repeat, also to close more IDs.
+// An empty list states that there is no such ID, whereas nil must pass CheckRelease4IDs.
 func (c *Client) MigrateAccount(ctx context.Context, account protocol.Address, release4IDs []string, signers ...protocol.Signer) (*protocol.Receipt, error) {
 	account = selectAccount(account, signers)
 	return c.migrateAccount(ctx, account, c.SelectCancelAsset(ctx, account, 0), release4IDs, signers)
@@ -103,6 +126,9 @@ func (c *Client) MigrateAccount(ctx context.Context, account protocol.Address, r
 func (c *Client) migrateAccount(
 	ctx context.Context, account protocol.Address, asset protocol.AssetID, release4IDs []string, signers []protocol.Signer,
 ) (*protocol.Receipt, error) {
+	if err := c.CheckRelease4IDs(ctx, account, release4IDs); err != nil {
+		return nil, fmt.Errorf("migrate account %s: %w", account, err)
+	}
 	// This keeps the new state entries of a block near those of ordinary load.
 	const maxConcurrentCount = 32
 	submit := func(ctx context.Context, migration record.Migrate) (*protocol.Receipt, error) {

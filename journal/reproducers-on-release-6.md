@@ -35,7 +35,7 @@ The scripts that found their own network ask for protocol version 5 or an earlie
 | Two orders of a settlement's legs with one key | The commands | Paid once. Version 5 refuses to create the second order. |
 | One approval on two machines | The command, in turn and at once | One run reports the rows. |
 | IDs that differ in letter case | The command, and a file | A conflict that names both spellings at version 6. Version 5 does not store the spelling. |
-| An ID of release 4 with a corrected reference | The commands, across the activation | Refused before the migration, and after one that lists the ID. **Paid again after a migration without the list**, as the README says. |
+| An ID of release 4 with a corrected reference | The commands, across the activation | Refused before the migration, and after one that lists the ID. **Paid again after a migration without the list.** Such a migration is [now refused](#a-migration-without-the-list). |
 | Balances between the legs of a ring | `reconcile --csv` | Every row has 40.00. |
 | Key rotations, frozen subscribers, bursts of connections | Their scripts | None shows. |
 | Payment IDs and subscribers under load | One validator at 44,000 tx/s, 9% with IDs, and four `credits` | Nothing was refused, the p99 was 1.2 s, and no subscriber lagged by more than a block. |
@@ -46,6 +46,19 @@ The scripts that found their own network ask for protocol version 5 or an earlie
 | A correct proposer's round trip rises to 620 ms | The simulator | Suspended on 0 of 40 seeds |
 | The mutation `lock_ignored` | Random schedules | Caught at seed 12 |
 | An image after an override with a fast clock, missing BBR, the kernel's timeout, distant dual-stack nodes, pings during slow reads, and a partial chain in the checker | Only their unit tests | They pass. |
+
+## A migration without the list
+
+The list was optional, so the shortest command was the unsafe one, and the manual's examples for both SDKs returned no IDs.
+
+| Option | Result |
+|---|---|
+| Derive the list from history | Release 4 sent only a hash of the ID and the contents. |
+| Exempt accounts that provably paid no ID | The state cannot list an account's keys. Release 4 can pay until the migration, so a late first credit proves nothing, and a former issuer has minted without a balance. Statements are pruned and can omit entries. Only a network that began at version 6 is exempt, and an account that has migrated. |
+| An empty file states that there is no ID | A failed export leaves one too. |
+| Require the list or `--no-release-4-ids` | Chosen, also for `transaction create migrate`. |
+
+In Go, `nil` was an empty list, and is also what a missing map entry returns, so it is now refused. TypeScript already required an array, and takes `undefined` from `planMigration` as no migration. Payment files, approvals and the gateway never migrate an account. A false statement or an incomplete list remains a known issue.
 
 ## What the runs found besides
 

@@ -69,7 +69,7 @@ func hasNonMemberRecord(path string) bool {
 func checkImplicitSender(command *cobra.Command, ledger *client.Client, signer protocol.PublicKey) error {
 	var records []os.DirEntry
 	directory, err := getSharedAccountsDirectory(ledger.GetGenesisHash(), signer)
-	if err == nil && slices.ContainsFunc([]string{paymentIDFlag, idempotencyKeyFlag, "file", release4IDsFlag}, command.Flags().Changed) {
+	if err == nil && slices.ContainsFunc([]string{paymentIDFlag, idempotencyKeyFlag, "file", release4IDsFlag, noRelease4IDsFlag}, command.Flags().Changed) {
 		records, _ = os.ReadDir(directory) // The directory exists only if it has a record.
 	}
 	for _, record := range records {

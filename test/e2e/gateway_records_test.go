@@ -24,7 +24,7 @@ func TestGatewayKeepsItsOutcomesAcrossTheMigration(t *testing.T) {
 	g.requireAnswer(`(422|202) {"status":"(failed|unknown)"`, "/v1/payments", pay("failed", "1"))
 	g.requireAnswer(`202 {"status":"unknown".*not_migrated`, "/v1/payments", pay("new", "1"))
 	g.requireAnswer(`202 {"status":"unknown".*not_migrated`, "/v1/holds", pay("hold", "1").with("duration_ms", 60_000))
-	p.requireExitCode(0, "nerova account migrate --key treasury.key")
+	p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 	g.requireAnswer(`200 {"status":"paid"`, "/v1/payments", pay("paid", "1"))
 	g.requireAnswer(`409 {"status":"paid"`, "/v1/cancels", jsonObject{"from": payer, "payment_id": "paid"})
 	g.requireAnswer(`409 {"status":"conflict"`, "/v1/holds", pay("paid", "1").with("duration_ms", 60_000))

@@ -146,7 +146,7 @@ func TestOutboxFinishesItsStoredTransactionAfterAMigration(t *testing.T) {
 	o.runOutbox(formatOutboxPayment(0), "stored")
 	stored := o.readLastTransaction()
 	p.activateRecords()
-	p.requireExitCode(0, "nerova account migrate --key treasury.key")
+	p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 	o.runOutbox(formatOutboxPayment(1), "")
 	o.requireLastStatuses("paid", "paid")
 	receipt, err := p.ledger.Submit(t.Context(), stored)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
@@ -184,7 +185,7 @@ func TestEveryOrderOfCommandsPaysAnIDOnce(t *testing.T) {
 
 func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 	t.Parallel()
-	const exitCodeRefused, exitCodeConsumed = 3, 6
+	const exitCodeUsage, exitCodeRefused, exitCodeConsumed = 2, 3, 6
 	p, recipient := startKeyedPayer(t), protocol.Address{1}
 	// Validator 1 has no statement index, which is the default.
 	transfer := " transfer --key treasury.key --node " + p.network.ListEndpoints()[1]
@@ -198,6 +199,18 @@ func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 	single := "nerova" + transfer + contents + "listed --reference Rent"
 	file := " --file " + writeLines(t, "payment_id,to,asset,amount,reference", "listed,"+recipient.String()+",EUR,1.00,Rent")
 	offline := " --output unsigned --signer " + treasury.String()
+	for _, migrate := range []string{"nerova account migrate --key treasury.key", "nerova transaction create migrate" + offline} {
+		require.Regexp(t, "(?s)--release-4-ids FILE.*--no-release-4-ids.*Export them", p.requireExitCode(exitCodeUsage, migrate))
+		p.requireExitCode(exitCodeUsage, migrate+" --no-release-4-ids=false")
+		require.Contains(t, p.requireExitCode(exitCodeUsage, migrate+" --no-release-4-ids --release-4-ids "+writeLines(t, "listed")), "contradicts")
+		require.Contains(t, p.requireFailure(migrate+" --release-4-ids "+writeLines(t, "payment_id")), "--no-release-4-ids")
+	}
+	require.NoFileExists(t, p.getPath("unsigned"))
+	_, err := p.ledger.MigrateAccount(t.Context(), protocol.Address{}, nil, loadgen.DeriveKey(0))
+	require.ErrorIs(t, err, client.ErrRelease4IDsRequired)
+	planning := p.newClient(client.Config{PlanMigration: func(protocol.Address) ([]string, bool) { return nil, true }})
+	_, err = planning.PayOnce(t.Context(), newIDPayment("listed", recipient, 100), loadgen.DeriveKey(0))
+	require.ErrorIs(t, err, client.ErrRelease4IDsRequired)
 	for _, script := range []string{single, "nerova" + transfer + file, "nerova approval create" + offline + file, "nerova transaction create transfer" + offline + contents + "listed"} {
 		require.Contains(t, p.requireFailure(script), "nerova account migrate")
 	}
@@ -219,8 +232,15 @@ func TestCorrectedPaymentOfRelease4IsNotPaidAfterActivation(t *testing.T) {
 		p.requireExitCode(exitCodeConsumed, script)
 	}
 	require.NotContains(t, p.requireExitCode(0, show), "migrate")
+	// An account that has migrated needs no list.
+	p.requireExitCode(0, "nerova account migrate --key treasury.key")
 	require.Contains(t, p.requireExitCode(0, "nerova"+transfer+contents+"unlisted"), "paid by an earlier transaction")
 	require.Equal(t, "200", p.getUnits(recipient, 0))
+}
+
+func TestMigrationNeedsNoListOnANetworkThatBeganAtVersion6(t *testing.T) {
+	t.Parallel()
+	startPayer(t, latestRelease).requireExitCode(0, "nerova account migrate --key treasury.key")
 }
 
 func TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled(t *testing.T) {
@@ -249,7 +269,7 @@ func TestPaymentsOfRelease4ThatNoMigrationListsAreNotPaidOrCanceled(t *testing.T
 	p.activateRecords()
 	p.requireExitCode(0, createNumbered("nerova", "reordered.json", 1))
 	p.requireExitCode(exitCodeConsumed, "nerova cancel --transaction reordered.json --key "+keyNames[1]+".key")
-	p.requireExitCode(0, "for key in treasury other; do nerova account migrate --key $key.key; done; nerova"+createSettlement+"new.json")
+	p.requireExitCode(0, "for key in treasury other; do nerova account migrate --key $key.key --no-release-4-ids; done; nerova"+createSettlement+"new.json")
 	p.requireExitCode(exitCodeConsumed, "nerova cancel --transaction new.json --key "+keyNames[1]+".key")
 	p.requireExitCode(exitCodeConsumed, "nerova transaction create cancel --transaction new.json --output cancel.json --signer "+payers[1].String())
 	withIDs := "nerova transfer --key treasury.key --file " + writeLines(t, "payment_id,to,asset,amount", "inv-4,"+row)
@@ -280,7 +300,7 @@ func TestFileThatWasBegunBeforeActivationFinishesOnce(t *testing.T) {
 			p.activateRecords()
 			p.writeInvoices("payments.csv", recipient, rowCount+1)
 			require.Contains(t, p.requireFailure(pay), "nerova account migrate")
-			p.requireExitCode(0, "nerova account migrate --key treasury.key")
+			p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 			records, err := filepath.Glob(p.getPath("payments.csv.batch/*.record"))
 			require.NoError(t, err)
 			p.killAtRecord(pay, len(records))
@@ -307,7 +327,7 @@ func TestRunningFileContinuesAcrossActivation(t *testing.T) {
 			p.waitForRecord(0)
 			require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
 			if p.activateRecords(); migrates {
-				p.requireExitCode(0, "nerova account migrate --key treasury.key")
+				p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 			}
 			require.NoError(t, command.Process.Signal(syscall.SIGCONT))
 			require.NoError(t, command.Wait(), &output)
@@ -344,7 +364,7 @@ func TestSignedFilesFinishBeforeTheMigrationOrAreSignedAgain(t *testing.T) {
 	for index := range binaries {
 		p.requireExitCode(0, fmt.Sprintf("nerova transaction submit draft-early%d.json; %s", index, formatPayment(fmt.Sprint("row-early", index))))
 	}
-	p.requireExitCode(0, "nerova account migrate --key treasury.key")
+	p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 	for index := range binaries {
 		draft, row := fmt.Sprint("draft-late", index), fmt.Sprint("row-late", index)
 		require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, "cp "+draft+".json old.json; nerova transaction submit "+draft+".json"), "create and sign")
@@ -368,7 +388,7 @@ func TestReadersOfRelease5StopAtAPaymentRecord(t *testing.T) {
 	const transfer = "nerova transfer --key treasury.key --asset EUR --amount 1 --to "
 	p.requireExitCode(0, transfer+watched.String()+" --reference before")
 	p.activateRecords()
-	p.requireExitCode(0, "nerova account migrate --key treasury.key; "+transfer+protocol.Address{2}.String()+" --payment-id unrelated; "+transfer+watched.String()+" --reference after")
+	p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids; "+transfer+protocol.Address{2}.String()+" --payment-id unrelated; "+transfer+watched.String()+" --reference after")
 	p.getUnits(watched, 0)
 	credits := fmt.Sprintf(" credits %s --to-height %d", watched, p.ledger.GetVerifiedHeight())
 	for _, binary := range listEarlierClients()[1:] {

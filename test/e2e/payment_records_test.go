@@ -231,7 +231,7 @@ func TestPreparedProgramPaysOnceAcrossActivation(t *testing.T) {
 	t.Parallel()
 	const workerCount = 8
 	p, ctx, signer, recipient := startKeyedPayer(t), t.Context(), loadgen.DeriveKey(1), protocol.Address{1}
-	prepared := client.Config{PlanMigration: func(address protocol.Address) ([]string, bool) { return nil, address == deriveAddress(1) }}
+	prepared := client.Config{PlanMigration: func(address protocol.Address) ([]string, bool) { return []string{}, address == deriveAddress(1) }}
 
 	// This call signs in the format of version 4, and submits after the migration.
 	isWaiting, release, lateResults := make(chan struct{}), make(chan struct{}), make(chan client.PaymentResult, 1)

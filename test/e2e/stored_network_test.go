@@ -100,7 +100,7 @@ func continueStoredNetwork(t *testing.T, release int) {
 
 	// The release was killed before it learned that rows 6 to 10 were paid.
 	p.waitForOutput(fmt.Sprintf(`nerova upgrade status | grep -E 'Active version: +%d'`, lastFrozenVersion))
-	p.requireExitCode(0, "nerova account migrate --key treasury.key")
+	p.requireExitCode(0, "nerova account migrate --key treasury.key --no-release-4-ids")
 	if release < 5 {
 		require.Contains(t, p.requireExitCode(1, pay+"payments.csv --id-column reference"), "run this command with release 5.1")
 		p.requireExitCode(0, "nerova transfer --key treasury.key --amount 1 --payment-id INV-11 --to "+payee)

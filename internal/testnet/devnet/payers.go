@@ -24,7 +24,7 @@ func (n *Network) openPayer(ctx context.Context, firstIndex int) (loadgen.Payer,
 		settings.Endpoints = append(settings.Endpoints, all[(firstIndex+position*len(all)/count)%len(all)])
 	}
 	// No client of release 4 has paid an ID of the trace, so an account can migrate once protocol version 6 is active.
-	settings.PlanMigration = func(protocol.Address) (release4IDs []string, mayMigrate bool) { return nil, true }
+	settings.PlanMigration = func(protocol.Address) (release4IDs []string, mayMigrate bool) { return []string{}, true }
 	payer, err := client.New(settings)
 	if err != nil {
 		return nil, err

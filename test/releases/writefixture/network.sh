@@ -117,7 +117,7 @@ nerova transfer --key treasury.key --to "$customer" --amount 5 --payment-id Date
 nerova cancel --key treasury.key --from "$treasury" --payment-id Canceled-1
 reserve Settled-1 1h && nerova hold settle --key customer.key --payer "$treasury" --payment-id Settled-1 --amount 8 --receipt settled.receipts
 reserve Rejected-1 1h && nerova hold reject --key customer.key --payer "$treasury" --payment-id Rejected-1 --reason AC04
-nerova account migrate --key customer.key
+nerova account migrate --key customer.key --no-release-4-ids
 nerova return --key customer.key --payer "$treasury" --original-id Settled-1 --payment-id Return-1 --amount 3 --receipt return.receipts
 printf 'identifier,address\nDE02100100100000000001,%s\nBETAFRPP,%s\n' "$treasury" "$customer" >accounts.csv
 cat >initiation.xml <<END
