@@ -1,6 +1,6 @@
 # The bugs of release 5 on release 6
 
-Each bug that release 5.1 fixed or left open has a script that shows it on real processes. None had been run since the work on release 6 began. The question was whether lanes, payment records and the new timing had brought one back. None had.
+Each bug that release 5.1 fixed or left open has a script that shows it on real processes. Those scripts are not part of this repository. None had been run since the work on release 6 began. The question was whether lanes, payment records and the new timing had brought one back. None had.
 
 ## Method
 
@@ -14,7 +14,7 @@ The scripts that found their own network ask for protocol version 5 or an earlie
 | Those that use `devnet`, at version 5 | 29 | 28 | 1, a known issue | 0 |
 | The others, at version 6 | 36 | 35 | 1, from the script's own delay | 0 |
 
-## Cases that needed a run by hand
+## Cases that needed a separate run
 
 | Case | Why | Result |
 |---|---|---|
