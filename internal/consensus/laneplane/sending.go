@@ -85,18 +85,29 @@ func (p *Plane) flushPool(now, deadline time.Duration) (effects effect.List) {
 	pendingUnits, freeUnits := p.core.GetStatus().PendingUnits, p.core.CountFreeUnits(now)
 	p.config.Pool.SetAdmissionLimit(pendingUnits + freeUnits)
 	if p.sender = (sender{isOverloaded: freeUnits == 0}); pendingUnits > 0 {
-		p.sender.flushAt = p.scheduleFlush(now, deadline)
+		p.sender.flushAt = scheduleFlush(now, deadline, chooseFlushInterval(p.core.GetStatus(), p.isLoadLight))
 		effects.Add(effect.Wake{At: p.sender.flushAt})
 	}
 	return effects
 }
 
-// scheduleFlush skips flushes under a light load until deadline is near, because only the last ones affect the latency.
-// All origins then flush at about the same times, so the owners cut fewer batches, each of which costs every validator a packet.
-func (p *Plane) scheduleFlush(now, deadline time.Duration) time.Duration {
+// chooseFlushInterval skips flushes under a light load. All origins then flush at about the same times, so the owners cut fewer batches,
+// each of which costs every validator a packet. Busy processors skip them because each forward costs its owner a packet.
+func chooseFlushInterval(status lanes.Status, isLoadLight bool) time.Duration {
+	switch {
+	case isLoadLight && !status.HasQueued:
+		return sparseInterval
+	case status.HasSmallForwards:
+		return lanes.BusyFlushInterval
+	}
+	return lanes.FlushInterval
+}
+
+// scheduleFlush returns the next flush at interval. It skips none once deadline is near, because only the last ones affect the latency.
+func scheduleFlush(now, deadline, interval time.Duration) time.Duration {
 	flushAt := lanes.AlignFlush(now, deadline)
-	if p.isLoadLight && deadline-flushAt > sparseInterval && !p.core.GetStatus().HasQueued {
-		return flushAt + (deadline-flushAt)%sparseInterval
+	if deadline-flushAt > interval {
+		return flushAt + (deadline-flushAt)%interval
 	}
 	return flushAt
 }

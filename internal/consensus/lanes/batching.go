@@ -21,10 +21,13 @@ const (
 	// That is early, because an owner may be twice as fast as the slowest validator of a quorum.
 	idleUtilization = 0.15
 	busyUtilization = 0.3
-	// minHintPressure is the result of getPressure from which on messages have hints.
-	minHintPressure = 0.5
+	// minBusyPressure is the result of getPressure from which on isBusy holds.
+	minBusyPressure = 0.5
+	// On busy processors, a batch waits up to busySchedulingDelay for threads that execute a block, even
+	// if the links and the signature checks have spare capacity. With boostDelay, that gives neutralDelay.
+	busySchedulingDelay = neutralDelay - boostDelay
 	// A busy owner makes up for a delay of busyBurst with one larger batch, and an idle one for FlushInterval.
-	busyBurst = 3 * FlushInterval
+	busyBurst = BusyFlushInterval
 	// A paced link has room if it has spareLinkBytes for each committed unit, which is three times what a transfer needs with hints.
 	spareLinkBytes = 650
 )
@@ -49,6 +52,16 @@ func (b *batching) getPressure() float64 {
 	return min(max(0, (rate/b.executionRate-idleUtilization)/(busyUtilization-idleUtilization)), 1)
 }
 
+func (b *batching) isBusy() bool { return b.getPressure() >= minBusyPressure }
+
+// getSchedulingDelay returns how much of a batch's queueing is no sign of a backlog.
+func (b *batching) getSchedulingDelay() time.Duration {
+	return time.Duration(b.getPressure() * float64(busySchedulingDelay))
+}
+
+// getBoostDelay returns the queueing below which an owner's rate may grow beyond its share of the committed rate.
+func (b *batching) getBoostDelay() time.Duration { return boostDelay + b.getSchedulingDelay() }
+
 func (b *batching) getBatchUnits() int {
 	batchRate := idleBatchRate + b.getPressure()*(busyBatchRate-idleBatchRate)
 	return min(max(minBatchUnits, int(b.window.rate/batchRate)), maxBatchUnits)
@@ -67,7 +80,7 @@ func (b *batching) getVerificationGroup() (units int, delay time.Duration) {
 
 // getFormat returns that of forwards and batches. Every validator reads both.
 func (b *batching) getFormat() broadcast.Format {
-	if b.needsHints && b.getPressure() >= minHintPressure {
+	if b.needsHints && b.isBusy() {
 		return broadcast.FormatPackedWithHints
 	}
 	return broadcast.FormatPacked

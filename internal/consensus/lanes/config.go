@@ -19,8 +19,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// FlushInterval separates an origin's messages to one owner, and an owner's batches while they are not full.
-const FlushInterval = 25 * time.Millisecond
+const (
+	// FlushInterval separates an origin's messages to one owner, and an owner's batches while they are not full.
+	FlushInterval = 25 * time.Millisecond
+	// BusyFlushInterval separates an origin's messages while Status.HasSmallForwards holds.
+	BusyFlushInterval = 3 * FlushInterval
+)
 
 // Peers describes the other validators.
 type Peers interface {

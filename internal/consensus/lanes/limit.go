@@ -18,7 +18,7 @@ func (o *owner) findLimit(now time.Duration, units int) wire.LaneLimit {
 		return wire.LimitWindow
 	case o.pacer.nextAt <= now:
 		return wire.LimitOwner
-	case o.pacer.getDelay() >= boostDelay:
+	case o.pacer.getDelay() >= o.store.batching.getBoostDelay():
 		return wire.LimitQueueing
 	case window.getLaneRate(layout, 2*boost) == window.getLaneRate(layout, boost):
 		return wire.LimitBlock

@@ -64,6 +64,8 @@ type origin struct {
 	// echoDelay is the moving average of the time from a forward to its echo, over all lanes.
 	echoDelay time.Duration
 	regions   [MaxRegions]regionHealth
+	// forwardUnits is the mean size of the forwards of the last flush that had any.
+	forwardUnits int
 	// Capacity counts as scarce until the commit count scarceUntil.
 	scarceUntil uint64
 }

@@ -108,7 +108,7 @@ func (o *owner) advance(now time.Duration) effect.List {
 	burst := o.store.batching.getBurstDuration()
 	overdueUnits := int(o.pacer.computeRate(laneRate) * min(now-o.pacer.cutAt, burst).Seconds())
 	list, origins, units := o.takeTurns(min(max(batchUnits, overdueUnits), maxBatchUnits))
-	o.pacer.recordBatch(now, burst, units, laneRate, o.waitingUnits >= batchUnits)
+	o.pacer.recordBatch(now, burst, o.store.batching.getBoostDelay(), units, laneRate, o.waitingUnits >= batchUnits)
 	return effect.List{o.cutBatch(now, list, origins, units)}
 }
 

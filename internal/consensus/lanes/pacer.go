@@ -48,12 +48,12 @@ func (p *pacer) computeRate(laneRate float64) float64 {
 }
 
 // recordBatch keeps up to burst of unused time, so that a late timer does not lower the rate.
-// isBacklogged means that another full batch waits.
-func (p *pacer) recordBatch(now, burst time.Duration, units int, laneRate float64, isBacklogged bool) {
+// The boost grows only below maxBoostDelay. isBacklogged means that another full batch waits.
+func (p *pacer) recordBatch(now, burst, maxBoostDelay time.Duration, units int, laneRate float64, isBacklogged bool) {
 	step := float64(min(now-p.cutAt, burst)) / float64(boostPeriod)
 	switch delay := p.getDelay(); {
-	case delay >= boostDelay:
-		step *= -2 * float64(delay) / float64(boostDelay)
+	case delay >= maxBoostDelay:
+		step *= -2 * float64(delay) / float64(maxBoostDelay)
 	case !isBacklogged:
 		step *= -0.25
 	}

@@ -326,6 +326,8 @@ type Status struct {
 	PendingUnits, BacklogUnits int
 	// HasQueued means that some wait for credit or for a usable lane.
 	HasQueued bool
+	// HasSmallForwards means that the processors are busy, and that the owners would save CPU time if this node flushed less often.
+	HasSmallForwards bool
 	// HasUnsettled means that a lane has a batch to propose.
 	HasUnsettled bool
 }
@@ -334,7 +336,7 @@ type Status struct {
 func (p *Plane) GetStatus() Status {
 	return Status{
 		ArrivedAt: p.collector.arrivedAt, RepairDelay: p.repairer.getDelay(), PendingUnits: p.origin.pendingUnits, BacklogUnits: p.origin.backlog.units,
-		HasQueued:    p.origin.hasQueued(),
+		HasQueued: p.origin.hasQueued(), HasSmallForwards: p.origin.forwardUnits < minForwardUnits && p.store.batching.isBusy(),
 		HasUnsettled: slices.ContainsFunc(p.store.lanes, (*lane).isProposable),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	echoTimeout = 350 * time.Millisecond
 	// suspensionDuration is how long an origin avoids an owner that failed to commit its transactions.
 	suspensionDuration = 10 * time.Second
+	// Below minForwardUnits, a forward's packet costs its owner more CPU time than its transactions.
+	minForwardUnits = 32
+	// Proposers get no forwards only in a region of membersPerProposer times their number. Otherwise its lanes would change constantly.
+	membersPerProposer = 4
 )
 
 // route is an origin's use of one owner.
@@ -56,7 +61,8 @@ func (o *origin) isLate(now time.Duration, used *route) bool {
 	for len(used.unechoed) > 0 && (used.unechoed[0].route != used || used.unechoed[0].lane != nil) {
 		used.unechoed[0], used.unechoed = nil, used.unechoed[1:]
 	}
-	maxDelay := o.store.config.Peers.GetRoundTrip(used.ownership.getKey()) + FlushInterval + spillDelay
+	// The forward and its echo both wait for processors. Origins that took this for congestion would all send to every owner.
+	maxDelay := o.store.config.Peers.GetRoundTrip(used.ownership.getKey()) + FlushInterval + spillDelay + 2*o.store.batching.getSchedulingDelay()
 	return len(used.unechoed) > 0 && now > used.unechoed[0].forwardedAt+maxDelay
 }
 
@@ -174,12 +180,19 @@ func (o *origin) findRegionRoute(now time.Duration, assigned region) (first *rou
 		if used := o.openRoute(index); now >= used.suspendedUntil && o.isUsable(used.ownership) {
 			isStalled := isSoleRegion && now < used.congestedUntil && now >= o.backlog.ownerLimitedUntil
 			key := used.ownership.getKey()
-			if first = cmp.Or(first, used); !isStalled && !o.store.config.Peers.IsLagging(key) && !o.selector.isSuspect(key) {
+			if first = cmp.Or(first, used); !isStalled && !o.store.config.Peers.IsLagging(key) && !o.selector.isSuspect(key) && !o.isBusyProposer(now, key, assigned) {
 				return used
 			}
 		}
 	}
 	return first
+}
+
+// isBusyProposer reports whether a standby should replace an owner for the time of its turn.
+// On busy processors, the work of a lane can delay its owner's proposal until the round fails.
+func (o *origin) isBusyProposer(now time.Duration, key protocol.PublicKey, assigned region) bool {
+	turnEnds := o.store.proposerUntil
+	return now < turnEnds[key] && len(assigned.members) >= membersPerProposer*len(turnEnds) && o.store.batching.isBusy()
 }
 
 // listAssignedRoutes returns the usable lane of each region: nearest first, and congested ones last.
@@ -234,7 +247,7 @@ func (o *origin) flush(now time.Duration) (effects effect.List) {
 	if !o.hasQueued() {
 		return nil
 	}
-	assigned := o.listAssignedRoutes(now)
+	assigned, previousUnits := o.listAssignedRoutes(now), o.countUnechoedUnits()
 	if len(assigned) == 0 || len(o.queues[queueEscalated]) > 0 {
 		if fallback := o.findProposerRoute(now); fallback != nil && len(assigned) == 0 {
 			assigned = append(assigned, fallback)
@@ -245,7 +258,17 @@ func (o *origin) flush(now time.Duration) (effects effect.List) {
 	for _, used := range assigned {
 		effects.Add(o.forwardEntries(now, used, queuePriority, queueEscalated, queueRetried, queueNew)...)
 	}
+	if forwardCount := len(effects); forwardCount > 0 {
+		o.forwardUnits = (o.countUnechoedUnits() - previousUnits) / forwardCount
+	}
 	return effects
+}
+
+func (o *origin) countUnechoedUnits() (units int) {
+	for _, used := range o.routes {
+		units += used.unechoedUnits
+	}
+	return units
 }
 
 // forwardEntries sends the heads of queues through used, as far as its credit permits.
