@@ -121,3 +121,66 @@ At 50 Mbit/s, a relay needs 46 ms for the 29 copies of a batch. Owners settle at
 - I expected a larger execution budget to raise the capacity on uneven machines. Once the parts were few, the limit no longer bound before the processors did.
 - The first run on a fresh virtual machine was up to twice as slow, whichever release it had, probably from the first write to each page. Those runs are omitted, and one of them had made lanes look better than release 5.1.
 - Counting refusals only in the node missed most of them, because a client's share of the mempool refuses first.
+
+## The owners are the weak machines
+
+The third fleet's timelines, with each height's ranking recomputed, show what made the p99 at 45,000 tx/s.
+
+| Observation | Evidence |
+|---|---|
+| The failed round caused 84% of the step's receipts above 2 s, and all refusals but those of its last two seconds | The clients' histograms by second |
+| The three latest proposals of heights 108 to 145 came from standbys that carried their region's lane. Two failed their round, and one took 758 ms | Two were ranked first, and one second, so that one is inferred. The machines were not slow: their block limits at 35,000 tx/s were 125,000 to 146,000 |
+| A lane costs its owner a third of a core or more, half of it outside the node | Validator 28 carried one for 10 s of the step's 25, and its machine used 1.54 cores against a median of 1.40. Checking and signing batches took only about 0.05 core, so I attribute most of the rest to packets: 40 forwards a second from each of 30 origins, or from all 150 once they spill |
+| Owners fall behind, and the lane passes from standby to standby | In term after term, the compute times of two or three of them were 1.5 to 2.5 times their usual ones. One origin sent up to 9% of its transactions again |
+| The lanes had little room to recover from a late height | Batches were queued for 18 to 27 ms at any rate from 45,000 on, and the boost ends at 30. The busiest region had 1.22 times its share. Blocks alternated between 35,000 and 53,000 transactions |
+| Lagging validators mattered little | Three were 1 to 3 s behind, and in quiet seconds at most 0.5% of the receipts took over 2 s |
+
+These changes apply once execution takes 15 to 30% of the time, and never up to 15,000 tx/s:
+
+- An origin whose forwards hold under 32 units flushes every 75 ms, except before the cutoff.
+- The boost ends at a queueing of 75 ms instead of 30. The owner's block limit still bounds its rate.
+- An origin waits 150 ms instead of 60 before it spills to other regions.
+- In a large region, the standby takes the forwards while the owner has a turn as proposer.
+
+**One machine shows no gain from them.** It has too few origins for each owner, regions too small for the last change, and 7 to 14 ms of queueing. A prototype that skipped flushes sent 17 forwards a second instead of 40. The table has 22 validators of one core each without AVX-512, of which a busy loop took up to 38%, or 53% on the slowest, and 200,000 accounts. The runs alternated, but the host's other tenants disturbed the new build more.
+
+| Three runs each | Before | After |
+|---|---|---|
+| CPU seconds lost to other tenants | 1; 42; 1 | 166; 13; 53 |
+| p99 at 28,000 tx/s, s | 1.44; 1.43; 1.42 | 1.51; 1.50; 1.53 |
+| p99 at 33,000 | 1.49; 1.51; 1.45 | 2.13; 1.52; 1.48 |
+| Goodput of 60,000, for 8 s | 45,500; 37,700; 44,000 | 34,400; 42,800; 46,200 |
+| Accepted p99 then | 3.2; 3.9; 3.4 | 4.1; 3.9; 3.3 |
+
+So they may cost 80 ms of p99 at moderate rates, and only the fleet can show what they gain. An attempt to time each alone failed: the machine became faster with each run, and two runs of one variant differed more than any two variants.
+
+A proposer without a lane was still up to 500 ms late at 45,000 tx/s, while the others had finished. A garbage collection and a savepoint each take about 0.25 s of CPU time, and are the suspects.
+
+## Faulty validators on saturated processors
+
+25 validators, their clients and the packet router share six cores at 3,000 tx/s. A validator can get 0.18 core there. Each figure is a run of 30 s, beside the other rows on other cores.
+
+| Eight faulty validators | p50, s | p99, s | Median block limit, thousands |
+|---|---|---|---|
+| None | 0.9; 0.9; 0.9 | 1.5; 1.4; 1.5 | 42; 54; 49 |
+| They relay nothing | 1.3; 1.2; 1.2 | 2.3; 1.9; 1.9 | 46; 62; 57 |
+| Six also misuse their turns | 1.7; 1.3; 1.2 | 3.8; 5.2; 3.1 | 40; 56; 49 |
+| They relay nothing, and two flood | 2.8; 2.3; 4.1 | 6.4; 6.8; 11.5 | 22; 41; 23 |
+| All of that, which is `faulty-proposers` | 3.1; 1.9; 3.0 | 5.8; 6.6; 7.9 | 27; 36; 24 |
+
+**The flood is the main cause.** Before version 6, `expired-flood` reaches only a proposer. As an owner or standby, it fills half of its receive window with expired transactions, which is 13,000 after each block that takes some: four times the real load. Correct relays copy those to everyone, and each validator decodes them. Version 6 needs 0.16 core without any fault, and release 5.1 needed 0.14 with them, so only version 6 runs out of CPU time.
+
+No payment was refused in the end in those runs. In four runs on a slower machine, version 6 refused 39,485, 19,958, 236 and 0 of 105,000. Release 5.1 ran beside the first and third. It refused 33 and none, and left 6,882 of the first unanswered. The limits were `origin` and `queueing`. Once the processors are full, echoes take over 2 s, origins turn to standbys, and 13 validators had up to 22 lanes of small batches, half of which were pulled.
+
+These attempts ran beside those four runs, each added to the previous one. None is kept:
+
+| Attempt | Refused | Accepted p99 in the last two, s |
+|---|---|---|
+| None | 39,485; 19,958; 236; 0 | 8.4; 8.3 |
+| Subtract 12 times the lateness of the node's timers from every queueing delay | 43,904; 491; 3,292; 0 | 13.0; 12.2 |
+| Later spills and fewer flushes while timers are late | 38,331; 1,178; 115; 314 | 11.2; 19.0 |
+| Suspect an owner only if half of a range was scarce | 41,741; 1,226; 2,324; 0 | 18.0; 14.6 |
+
+I had expected that owners mistake the wait for a processor for a full link. They do, but the processors were really full, and without the throttling accepted payments only waited longer.
+
+**It is not fixed.** Dropping batches of long-expired transactions would defeat this build, but copies of committed transactions cost the same. The fix is a receive window that shrinks with the ineligible share of an owner's batches. Each validator must judge that itself, because a faulty proposer can exclude anything. Owners must first filter committed transactions, because a faulty origin could otherwise close a correct lane.
