@@ -78,7 +78,18 @@ In the trace of seed 9, origins now admit the whole burst, of which they had ref
 | Restart a request's timeout with each batch from its holder | A faulty relay sends batches all the time. Not built |
 | While a lane with five or more gaps keeps arriving, request only the tip of a range (chosen) | The reply queues behind the batches that are on their way, so the gaps that remain after it are real. A faulty owner gains one round trip |
 
-With that change alone, the scenario fails on none of seeds 0 to 199.
+With that change alone, the scenario fails on none of seeds 0 to 199. On 24 seeds each, the scenarios of faulty owners and relays fail as often as before. At 1 Mbit/s, the throughput is too low on 18 instead of 23, but over a minute of payments stays pending on 11 instead of 6. At 0.5 Mbit/s, it is too low on one instead of none.
+
+## The SDK's share of a failed third
+
+On the third fleet, with 100 ms blocks, the pause caused a gap of 1.8 s and two heights of about 0.8 s. These are the slowest receipts of the payments that were scheduled in its first second:
+
+| Clients' region | Its validators | Slowest receipt, s |
+|---|---|---|
+| eu-west, eu-central, asia | Running | 2.3 to 2.4 |
+| us-east | All paused | 3.0 |
+
+Leaving a silent node therefore costs about 0.6 s, which is the SDK's timeout of 500 ms and a longer path. Without any failover the slowest receipt would still exceed 2 s. A node sends a heartbeat every 150 ms, and these machines lost up to 0.8 core to other tenants, so we expect a shorter timeout to move clients from working nodes. It is unchanged. The failed round and the two slow heights stand in the way.
 
 ## Censorship
 
@@ -105,7 +116,7 @@ One run each, with the reference round trips and an MTU of 1,500.
 | 8 of 25 are down, one needs 300 ms for each fsync and one has half a core: p99 | 2.42 s | 2.01 s |
 | Asia is cut from Europe: p99 | 1.46 s | 1.47 s |
 
-The last three rows refused nothing, and the checker found no violation. Release 5.1 ran beside the simulator's suite, which had other cores. Both overloads left accepted payments without an answer. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. That difference is not explained.
+The last three rows refused nothing, and the checker found no violation. Release 5.1 ran beside the simulator's suite, which had other cores. Both overloads left accepted payments without an answer; [repetitions](send-queue.md#a-regression-that-was-none) committed 7,300 to 11,500 tx/s and answered all. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. That difference is not explained.
 
 ## What remains
 

@@ -58,3 +58,51 @@ The fixed part of the estimate and the suspended repairs together took 24 of 75 
 - Execution now takes much of the remaining time. A single validator needs 2.5 s on the simulated machines.
 - One slow source still delays the blocks behind it for over a second, until its request is repeated. An earlier repetition for the first missing block is not built, because it would double the bytes on a slow link.
 - A validator whose processors barely exceed the load still rejoins slowly (`TestRestartedValidatorVotesInTimeForASecondFault`).
+
+## The servers' limit
+
+On the [third fleet](lanes-on-the-fleet.md#the-third-fleet), 49 validators were killed twice for 15 s. The table follows from their logs and timelines. The timelines hold three fifths of the heights, so the two rows that are sums over heights are scaled means. The other rows are medians.
+
+| Seconds | 1 s blocks | 100 ms blocks |
+|---|---|---|
+| Launch until the state is open; of that, replay | 1.0; 0.7 | 0.8; 0.5 |
+| Until the node reports its download, counted from the launch | 2.0 | 1.7 |
+| Waiting for single blocks | 2.5 | 0.5 |
+| Executing and committing the downloaded blocks | 3.1 | 4.4 |
+| From the last download to the first precommit | 0.9 | 0.5 |
+| Launch to first vote: median; slowest | 9.6; 11.3 | 7.9; 14.7 |
+| CPU seconds until then | 9.0 | 9.2 |
+
+In the step with 1 s blocks, each of the 11 survivors of us-west sent 164 to 196 MB, where the others sent about 80. We took that narrow range for their limit of 8 MiB/s, and the simulator then showed the waits, which an earlier entry had said it could not:
+
+    go run ./internal/testnet/sim/faulttail --fault kill --validators 150 --failed 49 --regions \
+        --discount 45 --outage 13s --load 21s --download-delay 300ms --count 1
+
+| Each change alone, on seed 0 | Median; slowest, s | p99 of receipts after the return, s |
+|---|---|---|
+| None | 6.3; 8.2 (seeds 1 and 2: 6.1; 7.2 and 5.8; 7.8) | 1.58 |
+| Four times the random part of the estimates, and 48 claims before a request | 4.1; 5.2 | 1.79 |
+| 16 MiB/s | 4.1; 5.2 | 1.58 |
+| 24 MiB/s | 3.2; 4.1 (3.1; 4.1 and 2.8; 4.8) | 1.61 |
+| 48 MiB/s | 3.2; 4.1 | 1.61 |
+| 24 MiB/s unless the uplink is paced, with the former burst of 6 MiB (chosen) | 3.2; 5.1 | 1.58 |
+
+A window that opens twice as fast gained nothing with 76 validators (4.1 to 4.8 s either way). Wider random estimates would also send a single restart to distant sources. With 76 validators, 100 ms blocks and a pause, 24 MiB/s took the median of three seeds from 2.5 to between 1.9 and 2.1 s, and raised the p99 after the return from 0.76 to 0.86 s on one.
+
+Thirteen real processes had the reference round trips, 100,000 accounts and 10,000 tx/s, and four were killed for 13 s. They shared 11 cores of a machine with a load average of 120 to 190. The checker found no violation.
+
+| Links | Build | First vote: median; slowest, s | p99 after the return, s | Refused after it |
+|---|---|---|---|---|
+| Unlimited, alternating | Before | 6.1; 6.7, 4.7; 5.7, 5.1; 5.3 | 2.4, 1.5, 1.8 | None |
+| | Chosen | 3.9; 4.2, 4.2; 5.7, 4.1; 5.0 | 1.5, 2.0, 1.5 | None |
+| 100 Mbit/s | Before | 7.9; 9.3, 9.4; 10.5, 9.2; 10.5 | 3.3, 4.1, 3.8 | 0, 622, 5,251 |
+| | 24 MiB/s always | 17.5; 17.8, 9.9; 11.1 | 7.0, 4.0 | **10,011, 14,444** |
+| | Chosen | 9.0; 9.6, 7.9; 10.8 | 2.6, 2.9 | None |
+
+The higher rate without a condition was our first choice, and the simulator, whose links lose nothing, showed no harm from it at 100 Mbit/s. Some of those runs were already slow before the return, so they give only the direction.
+
+What remains:
+
+- The fleet's other rows leave 6 to 7 s with 1 s blocks, so those machines will still miss 5 s. With short blocks this change can gain only the 0.5 s of waiting. Execution on cold memory is then the largest part, at about 20 µs for each transaction.
+- The node dials its peers only after the replay. Overlapping both could save 0.7 s at most, and is not built.
+- On links of 100 Mbit/s, a returning third needs 8 to 11 s, and raises the p99 to 3 or 4 s with either limit. Packed blocks would save 45% of those bytes.

@@ -39,4 +39,4 @@ Opening the download window by eight blocks for each fast delivery was rejected.
 | Garbage collection | 7% |
 | Verifying leaves | 6% |
 
-No single cost there explains the fleet, and nothing here shortens its restarts. Packed blocks are the next step, because 49 validators download 2.7 GB from voters that each serve 8 MiB/s.
+No single cost there explains the fleet, and nothing here shortens its restarts. Packed blocks are the next step, because 49 validators download 2.7 GB from voters that each serve 8 MiB/s. That limit was [later raised](rejoin-at-short-blocks.md#the-servers-limit).

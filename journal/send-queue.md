@@ -40,6 +40,22 @@ The controller was later kept from lowering its rate without end. These runs of 
 | p99 of accepted payments, s | 23; 38; 27 | 24; 30; 34 |
 | 1% loss at 10,000 tx/s: p99, s | 1.68; 1.62; 1.61 | 1.60; 1.60; 1.70 |
 
+## A regression that was none
+
+One later run of 13 validators committed [4,457 tx/s](lanes-under-faults.md#real-processes-beside-release-51) and left accepted payments unanswered. We repeated both workloads at 50 Mbit/s and protocol version 5, on 11 cores of an EPYC machine with AVX-512 whose load average was 80 to 180. The first row alternates the builds.
+
+| Validators and steps | Measure | `addd3a8d` | `08305f49`; in the first row `fe087f43` |
+|---|---|---|---|
+| 25, `20000:30s,1000:8s` | tx/s | 8,141; 11,456; 9,028 | 10,993; 11,072; 9,168 |
+| | Longest gap, s | 1.8; 1.7; 2.0 | 2.2; 1.8; 1.9 |
+| | p99 of accepted payments, s | 26; 23; 26 | 20; 22; 26 |
+| 13, `25000:30s,1000:8s` | tx/s; gap | 10,267; 3.8 s | 11,480; 2.3 s |
+| 13, `3000:3s,25000:22s`, as in that run | tx/s; gap | Not run | 10,178 and 7,334; 2.0 and 2.4 s |
+
+No payment was unanswered, and the checker found no violation. So neither a commit nor the workload explains that run, and no code changed.
+
+Too little CPU time gives both of its symptoms with either build. On three cores, the last workload committed 2,926 tx/s at `addd3a8d` and 2,325 with the present code, and left over 180,000 payments unanswered. Those two runs started before their set-up had ended and their clients fell up to 40 s behind, so they are no measurements. We have no record of the load during the original run, so this cause is an inference.
+
 ## Each change alone
 
 On processes, in the order of building. Other work shared the machine.
