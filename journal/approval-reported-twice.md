@@ -38,3 +38,20 @@ The argument above rules out that exactly one run always reports a row. It does 
 A machine wins if no other marker precedes its last one. If the markers of two machines interleave in a block, neither wins, and both report `paid_by_approval`. The election costs one block, one state entry, and 24 signatures for each signer and window, as many as 12 rows. Signers need release 6. The claims remain, because they divide the rows exactly among the runs of one machine.
 
 `TestTwoRunsOfOneApprovalReportOneNewPayment` is now an ordinary test. It expects `paid` from the machine that sent first and `paid_by_approval` from the other.
+
+### The cost for a slow signer
+
+A transaction is valid for at most five minutes, so the default 8 hours have 120 windows, and the first run may start in any of them. Release 5.1 signs a payment and a cancel for each row and window, and the digest: 241 signatures for one row. Release 6 signs a payment and 24 markers, which makes 3,001, or 3,121 with the cancels before protocol version 6. The markers do not grow with the rows, so under version 6 a file of 24 rows needs as many signatures as in release 5.1, and a larger one fewer.
+
+A run has no key, so it can differ from another only by which presigned transactions it sends. A budget of 241 leaves one marker for each window, and so no choice. The figures below are calculated.
+
+| Option | Signatures for one row | Why not |
+|---|---|---|
+| 2, 8 or 16 markers | 361, 1,081 or 2,041 | Two machines draw the same half, and both report the rows, once in 2, 70 or 12,870 times. |
+| Markers in only 5 windows | 241 | A run in another window must wait for up to an hour and a half, or report no row as `paid`. |
+| No markers in a small approval | 121 | Either two runs can report a row, or none does. |
+| Markers that stay valid for 8 hours, or one signature for many transactions | 145 or fewer | Both change which blocks are valid, and protocol version 6 is frozen. |
+| Markers of a temporary key that the approval contains | 121 | Nodes refuse a cancel by an account that has never held the asset. Funding it moves money that no row has, and admitting it lets anyone add state without funds. |
+| A default validity of 36 minutes | 226 | Scripts that rely on the documented 8 hours would find their approvals expired. |
+
+None is both small and safe, so the count stays and is a known issue. Whoever creates an approval can choose the last option with `--expires`. A later protocol version could let the submitter add a tag that the receipt covers, which would replace the markers.

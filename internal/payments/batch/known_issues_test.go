@@ -41,6 +41,26 @@ func TestFileCancelsWithFundsAlthoughAnotherPaymentEmptiesItsAccount(t *testing.
 	})
 }
 
+func TestDefaultApprovalNeedsNoMoreSignaturesThanInRelease5(t *testing.T) {
+	const release5SignatureCount, defaultValidityMs = 241, 8 * 3_600_000
+	f := newFixture(t)
+	key := f.useApproval("a;1")[0]
+	terms := f.options.Approval.ApprovalTerms
+	terms.Encoding.IsRecorded = true
+	countSignatures := func(validityMs uint64) int {
+		terms.ExpiryMs = terms.ValidFromMs + validityMs
+		approval, err := NewApproval(terms, f.options.Approval.rows, f.options.Approval.proof)
+		require.NoError(t, err)
+		require.NoError(t, approval.Sign(key))
+		return len(approval.signatures[key.PublicKey()])
+	}
+	require.Equal(t, 126, countSignatures(20*60_000))
+	signatureCount := countSignatures(defaultValidityMs)
+	knownissue.ExpectFailure(t, "3001 signatures", func(t require.TestingT) {
+		require.LessOrEqual(t, signatureCount, release5SignatureCount, "%d signatures", signatureCount)
+	})
+}
+
 func TestApprovalOfSeveralAssetsCancelsWhileItHasFunds(t *testing.T) {
 	const euroRowCount = maxUnfundedCancelCount + 1
 	rows := []string{"dollar;1;;USD"}
