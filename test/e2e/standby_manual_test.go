@@ -57,6 +57,7 @@ func TestOperatorSetsUpAStandbyAndUpgradesThroughIt(t *testing.T) {
 	standby.process.Resume()
 	waitUntilCurrent("standby", standby)
 	standby.runCommand(0, "promote")
+	waitUntilCurrent("standby", primary)
 
 	// A standby loads a snapshot from its partner, without a fence.
 	primary.runCommand(0, "repair")
