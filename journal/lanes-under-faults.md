@@ -116,7 +116,7 @@ One run each, with the reference round trips and an MTU of 1,500.
 | 8 of 25 are down, one needs 300 ms for each fsync and one has half a core: p99 | 2.42 s | 2.01 s |
 | Asia is cut from Europe: p99 | 1.46 s | 1.47 s |
 
-The last three rows refused nothing, and the checker found no violation. Release 5.1 ran beside the simulator's suite, which had other cores. Both overloads left accepted payments without an answer; [repetitions](send-queue.md#a-regression-that-was-none) committed 7,300 to 11,500 tx/s and answered all. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. That difference is not explained.
+The last three rows refused nothing, and the checker found no violation. Release 5.1 ran beside the simulator's suite, which had other cores. Both overloads left accepted payments without an answer; [repetitions](send-queue.md#a-regression-that-was-none) committed 7,300 to 11,500 tx/s and answered all. Earlier runs of the last three rows on saturated processors are void, but in those version 6 refused 42,000 to 145,000 payments beside eight faulty validators, and release 5.1 at most 140. [A flood through the lanes](lane-capacity.md#faulty-validators-on-saturated-processors) is the main cause.
 
 ## What remains
 
