@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Release 6
 
+- [flaky-tests](flaky-tests.md): why the test of a censoring region failed in CI, and what delays and pauses found in the other end-to-end tests.
 - [release-6-check](release-6-check.md): what clients sent and received under faults, checked against each promise.
 - [reproducers-on-release-6](reproducers-on-release-6.md): whether the bugs of release 5 came back, and the cases that needed a separate run.
 - [lanes-under-faults](lanes-under-faults.md): why a paused third took 6 to 10 s, the scenarios that were worse on lanes, and the bypass of a censoring region.
