@@ -22,7 +22,7 @@ Regional collectors are chosen among the validators that seem live when a height
 | | Release 5 on 70 machines | Release 6 on 60 |
 |---|---|---|
 | p99 before and during the restarts | 1.54 s overall | 1.7 and **3.1 s**; no failed round and no refusal |
-| Cores of a validator; of a machine | 0.22; about 4 | 0.24 and 0.28; 5.4 and 6.5 |
+| Cores of a validator; of a machine | 0.22; about 4 | 0.24 and 0.28; 5.2 and 6.3 |
 | Median time to the first vote | 5.0 s | 7.9 s |
 | After 333 are killed | A block within 1.44 s | **No block in the remaining 70 s** |
 
