@@ -91,6 +91,9 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 	case wire.Forward:
 		// A correct sender is at most two heights ahead of a proposer that it expects.
 		return message.Height == height+2
+	case wire.HelloReply:
+		// One of its forms has the capability of lanes, but the handshake needs it under every version.
+		return false
 	}
 	// A validator that commits the last block of segments earlier already uses lanes.
 	return message.Kind().Capability() == wire.CapabilityLanes && message.Kind().WithoutRanges() == message.Kind()

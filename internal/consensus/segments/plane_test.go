@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 func TestMessagesAreEarlyUntilAComponentCanTakeThem(t *testing.T) {
@@ -20,4 +21,9 @@ func TestMessagesAreEarlyUntilAComponentCanTakeThem(t *testing.T) {
 	for _, message := range []wire.Message{newShard(10, 1), newShard(11, 0), wire.Forward{Height: 11}, wire.Forward{Height: 13}} {
 		require.False(t, isEarly(message, height, round), "%+v", message)
 	}
+}
+
+func TestMessagesOfLanesAreEarlyButNoHandshakeReply(t *testing.T) {
+	require.True(t, isEarly(wire.Tips{Height: 10}, 10, 0))
+	require.False(t, isEarly(wire.HelloReply{LastVote: &protocol.Vote{}, ParentVote: &protocol.Vote{}}, 10, 0))
 }
