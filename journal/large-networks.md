@@ -104,7 +104,7 @@ Release 5.1 has the same rules for link states, certificates and collectors. Its
 |---|---|---|---|
 | Without a quorum, one missing session makes a validator active, and a stalled round repeats its link state to every neighbor | 666 messages and 1.9 MB every 2.5 s from each validator | It repeats to one member | `faulttail -validators 240 -fault links -failed 82 -rate 300 -outage 20s -load 22s -first-seed 3`: from 92 link-state messages and 118 kB a second to about one and 7 kB. All else is 15 to 50 messages. The first block follows the outage after 1.1 s, as before |
 | Each lost session is advertised, and saturation loses sessions | The same, every 3 s | Five advertisements at that interval, then one in 24 s | 29 instead of 78 in a test of 201 members |
-| A validator that catches up hears no round, and so became active | It receives the states of all peers that it lacks, and opens their tunnels | It stays passive | Not measured |
+| A validator that catches up hears no round, and so became active | It receives the states of all peers that it lacks, and opens their tunnels | It stays passive while its head advances every 5 s. Without that limit, neighbors that claimed a false height kept it from opening any tunnel | Not measured |
 | Every step of a catch-up copied all peers' keys for each requested block | 6.5 MB for each step | No copy | From 8 to 16 ms to 0.12 ms, in three alternating runs of `BenchmarkFullWindowOfALargeSet` on a loaded machine |
 | Every repetition of a timeout carried the certificate | 4.5 MB/s to each collector | One in five does, in turns | 126 bundles of a minute carried it, and now a fifth do |
 | Silent collectors were replaced every 200 ms, and each new one sent all statements | About 250 kB for each replacement | The timeout doubles from the third pair on | 7 replacements in 10 s instead of 50 |

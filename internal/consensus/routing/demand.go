@@ -15,6 +15,8 @@ const (
 	demandDuration = time.Minute
 	// quorumTimeout exceeds the time between two notices of a validator, whether or not its round is stalled.
 	quorumTimeout = 2 * time.Second
+	// catchUpTimeout is how long a node that its peers claim to be behind stays passive without a new block.
+	catchUpTimeout = 5 * time.Second
 	// maxNotifiedCount bounds the messages that one query causes.
 	maxNotifiedCount = 8
 )
@@ -30,6 +32,9 @@ type demand struct {
 	isModeAnnounced      bool
 	activeUntil, queryAt time.Duration
 	queryCount           int
+	// outdatedHeight is the last height that was outdated at an update, and outdatedAt the time of the first such update.
+	outdatedHeight uint64
+	outdatedAt     time.Duration
 }
 
 // computeAdvertisedTime returns when all link states reflect the last start or end of the session with other.
@@ -49,9 +54,21 @@ func (r *Router) hasLinkedQuorum(now time.Duration) bool {
 	})
 }
 
+// recordOutdatedHeight starts catchUpTimeout once for each height, so that a repeated claim does not extend it.
+func (r *Router) recordOutdatedHeight(now time.Duration) {
+	if r.current.IsOutdated() && r.outdatedHeight != r.current.Height() {
+		r.outdatedHeight, r.outdatedAt = r.current.Height(), now
+	}
+}
+
+// isCatchingUp requires the head to advance, because most neighbors of a poorly connected node can claim a false height.
+func (r *Router) isCatchingUp(now time.Duration) bool {
+	return r.current.IsOutdated() && (r.outdatedHeight != r.current.Height() || now < r.outdatedAt+catchUpTimeout)
+}
+
 // needsTunnels is false while this node downloads blocks. It hears no round then, and needs a session with only one source.
 func (r *Router) needsTunnels(now time.Duration) bool {
-	return !r.current.IsOutdated() && !r.hasLinkedQuorum(now)
+	return !r.isCatchingUp(now) && !r.hasLinkedQuorum(now)
 }
 
 // sendLinkQuery asks a neighbor about the members that have lacked a session for longer than a restart takes.

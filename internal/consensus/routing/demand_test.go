@@ -116,7 +116,12 @@ func TestValidatorOfALargeSetStaysPassiveUntilItHasCaughtUp(t *testing.T) {
 	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, lineOfThree...)
 	p[0].table.BeginHeight(n.now, p[0].current, p[0].current)
 	p[0].table.Advance(n.now, true, 100)
-	n.runFor(30 * time.Second)
+	for range 10 {
+		n.runFor(3 * time.Second)
+		view := p[0].table.NewView(p[0].current.Height()+1, n.validators)
+		p[0].table.BeginHeight(n.now, view, view)
+		p[0].perform(p[0].BeginHeight(n.now, view, view))
+	}
 	require.True(t, p[0].isPassive)
 	require.False(t, p[2].isPassive)
 	require.Zero(t, p[0].queryCount)
@@ -149,4 +154,16 @@ func TestUnstableSessionsOfALargeSetCauseFewAdvertisements(t *testing.T) {
 	for _, unstable := range p[3:] {
 		require.True(t, n.isDelivered(p[0], unstable))
 	}
+}
+
+func TestFalseHeightDoesNotKeepAValidatorOfALargeSetPassive(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, lineOfThree...)
+	table := p[0].table
+	table.BeginHeight(n.now, p[0].current, p[0].current)
+	table.HandleStatus(n.now, table.RegisterPeer(p[1].self.key), wire.Status{Height: 100})
+	table.Advance(n.now, false, 0)
+	n.runFor(15 * time.Second)
+	require.True(t, p[0].current.IsOutdated())
+	require.False(t, p[0].isPassive)
+	require.True(t, n.isDelivered(p[0], p[2]))
 }
