@@ -77,6 +77,8 @@ A review with real gateways found four defects that the model's tests had no mes
 - A resent pacs.008 stayed `PDNG` if the former account was only watched.
 - Customers with rows and accounts of their own all registered their bank, which is the first agent of their pacs.008. Without any changed row, each payment closed its ID in every other customer's account, and the second customer with an `EndToEndId` got `AM05`. With 100 customers, 1,000 reservations needed 99,000 cancels and 16.1 s. An account that a later identifier selects now registers that row, and they take 1.0 s. Registering every `DbtrAcct` instead would have cost a bank that pays for all its customers one cancel for each of them.
 
+Rows narrow the protection. A resent pacs.008 that keeps its first agent, but drops the identifier of its row, no longer finds the former account, and pays again if it selects another. Only the key for any row could show that account, and to act on it would make the customers of one agent conflict again. This is a known issue.
+
 With four validators and the gateway on three busy cores, a pain.001 of 100 registered debtors took 3.0 s at a gateway with 100 accounts, and 4.0 to 5.0 s with 998. One of a single debtor took 2.0 s at both.
 
 A pacs.004 cannot pay twice in this way, because only the original's payee can return it. But after a changed row it found no original, and gave `RJCT` for a return that was paid. That is `PDNG` now.

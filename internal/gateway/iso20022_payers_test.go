@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/iso20022/isotest"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/record"
@@ -75,5 +76,52 @@ func TestRandomRowsOfAnAgentAndItsCustomerReserveNothingTwice(t *testing.T) {
 			return m.startRequest(gatewaySetup{customers: map[string]protocol.Address{identifier: payingAccounts[random.IntN(len(payingAccounts))]}}, document)
 		})
 		m.requireNoExcessDebit()
+	})
+}
+
+const instructingBIC, instructingMemberID = "GAMMITMM", "50010517"
+
+// addInstructingAgent gives each transaction of a pacs.008 an InstgAgt with instructingBIC and any memberID.
+func addInstructingAgent(document, memberID string) string {
+	if memberID != "" {
+		memberID = "<ClrSysMmbId><MmbId>" + memberID + "</MmbId></ClrSysMmbId>"
+	}
+	return strings.ReplaceAll(document, "<Dbtr>", "<InstgAgt><FinInstnId><BICFI>"+instructingBIC+"</BICFI>"+memberID+"</FinInstnId></InstgAgt><Dbtr>")
+}
+
+// The two customers of one message can have different payers, which any identifier of the chain selects.
+func TestRandomRowsOfAChainOfAgentsReserveNothingTwice(t *testing.T) {
+	formatCopy := func(messageID, amount string) string {
+		document := isotest.FormatCreditTransfer(messageID,
+			isotest.Payment{EndToEndID: "INVOICE", Amount: amount}, isotest.Payment{EndToEndID: "WITH-UETR", UETR: isotest.FormatUETR(1), Amount: amount})
+		return strings.Replace(addInstructingAgent(addDebtorAccount(document, isotest.PayerIBAN), instructingMemberID), isotest.PayerIBAN, otherIBAN, 1)
+	}
+	respell := strings.NewReplacer(instructingBIC, instructingBIC+"XXX", instructingMemberID, "500 105 17")
+	copies := []string{formatCopy("M-1", "10.00"), respell.Replace(formatCopy("M-2", "10.00")), formatCopy("M-1", "11.00")}
+	runSeeds(t, 200, func(_ *testing.T, m *messageTest, random *rand.Rand) {
+		m.runRandomRequests(random, random.IntN(2) == 0, func() *messageRequest {
+			setup := gatewaySetup{customers: map[string]protocol.Address{}, lacksPayee: random.IntN(12) == 0}
+			for index, identifier := range []string{instructingBIC, instructingMemberID, isotest.PayerBIC, isotest.PayerIBAN, otherIBAN} {
+				if random.IntN(6) <= index {
+					setup.customers[identifier] = payingAccounts[random.IntN(len(payingAccounts))]
+				}
+			}
+			if random.IntN(8) == 0 {
+				setup.readOnlyAccount = payingAccounts[random.IntN(len(payingAccounts))]
+			}
+			return m.startRequest(setup, copies[random.IntN(len(copies))])
+		})
+		m.requireNoExcessDebit()
+	})
+}
+
+// Both copies have the same first agent, contents and accounts file.
+func TestResendWithoutTheIdentifierOfItsRowPaysNothingAgain(t *testing.T) {
+	runMessageTest(t, func(t *testing.T, m *messageTest) {
+		setup := gatewaySetup{customers: map[string]protocol.Address{instructingMemberID: oldAccount, isotest.PayerBIC: newAccount}}
+		document := isotest.FormatCreditTransfer("M-1", isotest.Payment{TransactionID: "T-1"})
+		m.requireStatuses(setup, addInstructingAgent(document, instructingMemberID), "ACSP")
+		m.requireStatuses(setup, addInstructingAgent(document, ""), "ACSP")
+		knownissue.ExpectFailure(t, "paid from both accounts", func(t require.TestingT) { require.Len(t, m.debits, 1, "paid from both accounts") })
 	})
 }
