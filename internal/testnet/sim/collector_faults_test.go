@@ -15,7 +15,8 @@ import (
 )
 
 // newFaultyCollectorNetwork returns 16 running validators in four regions. Five are
-// Byzantine, and at every other height they are both collectors of the first region.
+// Byzantine, and at every other height they are both collectors of the first region, unless
+// mode is peers.VoteModeAll, which samples the collectors.
 func newFaultyCollectorNetwork(t *seededTest, mode peers.VoteMode, faulty behavior) *simulation {
 	t.Helper()
 	s := newScenario(t, 16, func(p *plan) {
@@ -32,7 +33,7 @@ func newFaultyCollectorNetwork(t *seededTest, mode peers.VoteMode, faulty behavi
 }
 
 // From protocol version 6, no proposal intent shows a proposer whose votes its collectors withhold.
-func TestFaultyRegionalCollectorsOfALargeSetFailNoRound(t *testing.T) {
+func TestFaultyCollectorsOfALargeSetFailNoRound(t *testing.T) {
 	t.Parallel()
 	for _, selected := range []behavior{unsharedVotes, undeliveredVotes, censoredBundles} {
 		runCaseOnSeeds(t, selected.name, func(t *seededTest) {
