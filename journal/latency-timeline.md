@@ -52,6 +52,6 @@ Each part costs about 0.55 µs per transfer of its block (`benchmarks/execution`
 
 That model gives a p99 of 1.27 s for 150 validators that compute in no time. Release 5 alone has 1.31 s at 3,000 tx/s.
 
-The two bursts hold 53% of the transfers, and [the plot](../docs/images/upgrade.png) shows that they raise p50 as much as p99. The cause is thus work in every block, not failover. For nearly all of both bursts, a quorum needs validators of release 3 or 4, which execute the whole block after the cutoff and read only uncompressed segments. Neither release 5 nor the client can change that.
+The two bursts hold 53% of the transfers, and [the plot](upgrade-of-release-5.png) shows that they raise p50 as much as p99. The cause is thus work in every block, not failover. For nearly all of both bursts, a quorum needs validators of release 3 or 4, which execute the whole block after the cutoff and read only uncompressed segments. Neither release 5 nor the client can change that.
 
 A rolling upgrade of the five validators within 80 s had a p99 of 1,572 ms before these changes and 1,546 ms after, which is within the spread.
