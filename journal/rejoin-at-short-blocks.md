@@ -85,7 +85,7 @@ In the step with 1 s blocks, each of the 11 survivors of us-west sent 164 to 196
 | 16 MiB/s | 4.1; 5.2 | 1.58 |
 | 24 MiB/s | 3.2; 4.1 (3.1; 4.1 and 2.8; 4.8) | 1.61 |
 | 48 MiB/s | 3.2; 4.1 | 1.61 |
-| 24 MiB/s unless the uplink is paced, with the former burst of 6 MiB (chosen) | 3.2; 5.1 | 1.58 |
+| 24 MiB/s unless the uplink is paced, with the former burst of 6 MiB (c1694ec6) | 3.2; 5.1 | 1.58 |
 
 A window that opens twice as fast gained nothing with 76 validators (4.1 to 4.8 s either way). Wider random estimates would also send a single restart to distant sources. With 76 validators, 100 ms blocks and a pause, 24 MiB/s took the median of three seeds from 2.5 to between 1.9 and 2.1 s, and raised the p99 after the return from 0.76 to 0.86 s on one.
 
@@ -94,15 +94,17 @@ Thirteen real processes had the reference round trips, 100,000 accounts and 10,0
 | Links | Build | First vote: median; slowest, s | p99 after the return, s | Refused after it |
 |---|---|---|---|---|
 | Unlimited, alternating | Before | 6.1; 6.7, 4.7; 5.7, 5.1; 5.3 | 2.4, 1.5, 1.8 | None |
-| | Chosen | 3.9; 4.2, 4.2; 5.7, 4.1; 5.0 | 1.5, 2.0, 1.5 | None |
+| | c1694ec6 | 3.9; 4.2, 4.2; 5.7, 4.1; 5.0 | 1.5, 2.0, 1.5 | None |
 | 100 Mbit/s | Before | 7.9; 9.3, 9.4; 10.5, 9.2; 10.5 | 3.3, 4.1, 3.8 | 0, 622, 5,251 |
 | | 24 MiB/s always | 17.5; 17.8, 9.9; 11.1 | 7.0, 4.0 | **10,011, 14,444** |
-| | Chosen | 9.0; 9.6, 7.9; 10.8 | 2.6, 2.9 | None |
+| | c1694ec6 | 9.0; 9.6, 7.9; 10.8 | 2.6, 2.9 | None |
 
 The higher rate without a condition was our first choice, and the simulator, whose links lose nothing, showed no harm from it at 100 Mbit/s. Some of those runs were already slow before the return, so they give only the direction.
 
+**The limit is 8 MiB/s again.** With c1694ec6, the [last fleet](release-6-fleet.md#a-failed-third) had a median of 6.5 to 6.8 s, which still misses 5 s. But both returns from a pause were followed by a block gap of 2.1 and 2.3 s, where the third fleet had 0.6 and 1.4 s. Those fleets differ in processors and noise, so neither effect is proven. Every client waits for such a gap, whereas a late voter only delays the tolerance of a further fault.
+
 What remains:
 
-- The fleet's other rows leave 6 to 7 s with 1 s blocks, so those machines will still miss 5 s. With short blocks this change can gain only the 0.5 s of waiting. Execution on cold memory is then the largest part, at about 20 µs for each transaction.
+- Without any waiting, the fleet's other rows leave 6 to 7 s. Execution on cold memory is the largest part, at about 20 µs for each transaction.
 - The node dials its peers only after the replay. Overlapping both could save 0.7 s at most, and is not built.
 - On links of 100 Mbit/s, a returning third needs 8 to 11 s, and raises the p99 to 3 or 4 s with either limit. Packed blocks would save 45% of those bytes.

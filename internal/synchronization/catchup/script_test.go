@@ -61,10 +61,9 @@ func TestServerScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/server", func(n *consensustest.Node) consensustest.Component {
 		s := NewServer(n.Chain.Log(), n.Logger)
 		return consensustest.Component{DescribeValue: describeValue, Commands: consensustest.Commands{
-			"commit":      func(a consensustest.Arguments) { commitBlock(n, a) },
-			"advance":     func(a consensustest.Arguments) { n.RecordEffects(s.Advance(n.Now, a.HasKey("vote-needed"))) },
-			"queue":       func(consensustest.Arguments) { n.Printf("%d queued", len(s.queue)) },
-			"pace-uplink": func(consensustest.Arguments) { s.SetUplinkRate(12<<20, 4) },
+			"commit":  func(a consensustest.Arguments) { commitBlock(n, a) },
+			"advance": func(a consensustest.Arguments) { n.RecordEffects(s.Advance(n.Now, a.HasKey("vote-needed"))) },
+			"queue":   func(consensustest.Arguments) { n.Printf("%d queued", len(s.queue)) },
 			"request-block": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					n.RecordEffects(s.ServeBlock(n.Now, getSender(n, a), wire.BlockRequest{Height: a.GetHeight()}))
