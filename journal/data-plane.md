@@ -43,7 +43,7 @@ A follower sees no batches. It limits admission once what was pending 3 s ago ha
 
 ## Whole nodes
 
-[Performance](../docs/performance.md#narrow-and-lossy-links) has the runs of 25 processes at 10,000 tx/s. The limit for their round trips is a p99 of 1.28 s, and links of 100 and 50 Mbit/s came within 0.11 and 0.16 s of it. Under 1% loss, half of the validators had the payload 34 ms after the proposal instead of 4, and the rest of the delay came from votes.
+[Performance](send-queue.md#runs-of-real-processes) has the runs of 25 processes at 10,000 tx/s. The limit for their round trips is a p99 of 1.28 s, and links of 100 and 50 Mbit/s came within 0.11 and 0.16 s of it. Under 1% loss, half of the validators had the payload 34 ms after the proposal instead of 4, and the rest of the delay came from votes.
 
 As first integrated, lanes collapsed under overload on real links, which neither simulation had shown. 15 processes at 50 Mbit/s committed 7,300 of 45,000 tx/s, with four failed rounds and an accepted p99 of 27 s. [Lanes](lanes.md) has the causes and the repair.
 

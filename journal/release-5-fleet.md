@@ -102,3 +102,39 @@ The median machine used 1.5 cores in each, a third of them outside the node. The
 - Figures that call for three runs got one, because the time went to more scenarios instead.
 - On the fourth fleet, runs were queued at fixed times with a few seconds between them. Changing that queue, and one run that ended late, destroyed the control, the cold run's summaries and one more run. Start a run only when its predecessor has ended.
 - That fleet's search for the highest rate began at 70,000 and never came down to a rate that held. Search upwards.
+
+## The figures that release 5 published
+
+The [reference fleet](../docs/performance.md#method) had AVX-512. Figures marked † come from other machines of the same type, without the slowest 10 of 160, on which a node used about a sixth less CPU time. Each is from one run, unless stated.
+
+| Load | Result | Commit |
+|---|---|---|
+| The main job: 8 minutes at 3,000 tx/s with two 60 s bursts of 10,000 | p99 1.42 s, and no failed round. One machine was lost afterwards, so the checker saw 149 validators | `b116cee` |
+| 10,000 tx/s while an operator restarts every 2 s (`restarts`) | p99 1.39 s, p99.9 1.47 s | `b116cee` |
+| The same, release 4 against release 5 † | p99 1.45 against 1.38 s, on 0.79 against 0.59 core | `b346422` |
+| 3,000 tx/s † | p99 1.31 s. A machine uses 0.29 core, and its node 0.14 | `5f64e4f` |
+| 3,000 tx/s with 250 ms blocks, while every operator restarts † | p99 0.65 s | `5f64e4f` |
+| 55,000 tx/s for 120 s † | p99 1.75 s | `5f64e4f` |
+| 50,000 tx/s for 120 s | **Not held.** The p99 was 1.7 to 2.8 s for 70 s. Then rounds failed, and 5% were refused | `ce8f497` |
+| 110,000 tx/s for 120 s, on 25 validators of 8 cores with 700 ms blocks | p99 1.30 s | `63e1294` |
+
+At high rates CPU time is the limit, at 15 to 21 µs per transfer in the node. The runs at 55,000 and 50,000 tx/s differ in both machines and commit. On one machine, the later code needs 12% less CPU time. The journal has [a profile](throughput-limits.md) and [the timeline of a height](latency-timeline.md).
+
+| Scenario | Measure | Result | Commit |
+|---|---|---|---|
+| `outage` | Slowest receipt when 49 validators are paused, cut off and killed, for 15 s each, at 10,000 tx/s | 3.5 and 2.6 s in two runs. No round fails at their return | `b116cee`, `baa0ba5` |
+| 15 validators killed for 13 s at 10,000 tx/s | Launch to first vote | Median 4.3 s, slowest 6.3 s. In `outage`, 7.2 and 14.3 s | `baa0ba5` |
+| `slow-members` | p99 with 49 validators down, one with 300 ms per fsync and one with half a core | 2.5 and 2.4 s in two runs. The longest block gap is 2.6 s | `b116cee`, `baa0ba5` |
+| `quorum-loss` | From the return of a quorum after 20 s until p99 is 2 s | 2 s | `baa0ba5` |
+| `outage -release 3 -mix 5` | Slowest receipt with a third each on releases 3, 4 and 5 | 5.9 s, against 4.2 s with release 4 in place of 5 | `baa0ba5` |
+| `missing-links` † | p99 with asia cut from Europe; with 49 validators down and 10% of the links cut | 1.41 s; 1.60 s | `b346422` |
+| `faulty-proposers` | p99 after the first minute, with 8 [faulty](../docs/devnet.md#faulty-proposers) among 25 validators of 8 cores | 1.82 s | `63e1294` |
+
+The last five rows are at 3,000 tx/s.
+
+These are medians of three alternating runs with 7 validators, on 32 cores with AVX-512 turned off, from checkouts without `.git`.
+
+| Workload | Commits | p99, ms | Cores per validator |
+|---|---|---|---|
+| `make bench` | Release 3; `ce4747a` | 1,046; 1,032 | 0.18; 0.20 |
+| `make bench BENCH_FLAGS=--restart-only` | Release 4; `1cd12bb` | 1,048; 1,031 | 0.20; 0.18 |

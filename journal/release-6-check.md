@@ -35,6 +35,12 @@ The checker detects all 35 violations that its self-test plants in a record. It 
 - **Starvation.** Three runs had gaps of 5 to 8.9 s, and three more only receipts that took over 5 s. Two networks then shared four cores, and the nodes' threads waited 21 to 31 times as long as they ran. Alone, at a ratio of 3 to 5, all six seeds passed, with gaps of at most 2.8 s. A seed does not reproduce the timing.
 - **Three errors of the checker.** It expected failed expiries in statements, applied the prunes of a removed validator, and held a faulty node to its own limit of 5 s for a receipt.
 
+## The repetition
+
+Commit 8b1e2782 ran 16 further schedules with new seeds, 1.5 million calls and 172 faults, without a violation of safety. **One schedule failed** the checker's own limit of 5 s for a receipt without a fault: five receipts from nodes outside the set took up to 5.9 s. Two of its seven validators were Byzantine, and a third was still loading a snapshot, which the checker did not count as a fault. The promises do not bound a receipt, and the longest block gap was 2.9 s.
+
+Beside that, all 83 cases of the formal models gave their expected results. One mutation survived 3,000 random schedules, and now has a scenario. A soak of 1,200 new schedules found one bug: segments deferred a handshake reply with two votes, so a repaired Byzantine validator never voted again before version 6.
+
 ## Not covered
 
 Power loss, damaged or full disks, wrong clocks, pruned blocks, limited tokens, ISO 20022, approvals, narrow links, more than seven validators, and runs beyond three minutes. Most homes were in memory. No faulty build signs conflicting ballots, and a double signature shows only if one node receives both votes.

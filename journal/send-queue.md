@@ -15,7 +15,7 @@ The router's counters showed what the simulator could not. During the collapse t
 
 ## Result
 
-[Performance](../docs/performance.md#narrow-and-lossy-links) has the alternating runs of processes, on a machine without AVX-512. Three fleets shared it in the first series, where 1% loss gave a p99 of 1.88 to 1.92 s against release 5.1's 2.33, 2.42 and 24.7 s. That missed the target of 1.8 s, and fast links were also 0.25 s slower than usual, so the series for loss was repeated with one fleet at a time. With AVX-512, 50 Mbit/s carried 12,600 tx/s in one run.
+[The last section](#runs-of-real-processes) has the alternating runs of processes, on a machine without AVX-512. Three fleets shared it in the first series, where 1% loss gave a p99 of 1.88 to 1.92 s against release 5.1's 2.33, 2.42 and 24.7 s. That missed the target of 1.8 s, and fast links were also 0.25 s slower than usual, so the series for loss was repeated with one fleet at a time. With AVX-512, 50 Mbit/s carried 12,600 tx/s in one run.
 
 | Simulator | Release 5.1's path | Repaired |
 |---|---|---|
@@ -126,3 +126,28 @@ So only the host can provide BBR. A node refuses its first start without it, but
 - **Accepted payments wait up to 30 s at the busiest nodes** under overload. Admission takes seven blocks to shorten its queues, and proposers give each sender an equal part.
 - **Few validators on very narrow links do worse.** Eight processes at 16 Mbit/s with 6,000 tx/s offered committed 2,400 tx/s, with a gap of 5.2 s, and 1,400 before clients were paced. Their downlinks overflow, which a sender does not see on most of its paths. The checker's download of blocks timed out in both runs, so they are unchecked.
 - **Only traffic to peers starts pacing.** Clients that download blocks can fill the link of an idle node, and failed rounds in those runs.
+
+## Runs of real processes
+
+25 validators ran protocol version 5 in network namespaces on one machine of 32 cores without AVX-512. A router in user space applied the fleet's round trips, an MTU of 1,500 and a queue of 100 ms, also to clients. Each cell has three alternating runs of `nerova devnet run --steps`. Three such networks shared the machine, except under loss, which raised every p99 by about 0.25 s. Other tenants slowed the first run of release 5.1 in both series, and most runs under loss.
+
+| Links and steps | Measure | Release 5.1 | `addd3a8d` |
+|---|---|---|---|
+| 50 Mbit/s, `20000:30s,1000:8s` | tx/s in the first step | 3,029, with two violations; two runs did not end in 125 s | 9,936; 9,829; 8,191 |
+| | Worst 10 s of that step | 1,915 | 8,194; 8,981; 6,028 |
+| | Longest gap between nonempty blocks, s | 13.0 | 1.8; 1.9; 2.0 |
+| 100 Mbit/s, `3000:6s,10000:15s,3000:5s` | p99, s | 13.2 with 37 refusals; 1.84; 1.82 | 2.03; 1.84; 1.88 |
+| The same, with 13 validators on release 5.1 | p99, s | 1.97; 2.31; 1.82 | 1.96; 1.75; 1.78 |
+| Unlimited, the same steps | p99, s | 1.73; 2.47; 1.70 | 1.65; 1.69; 1.71 |
+| 1% loss, `10000:28s,1000:2s` | p99, s | 12.8; 2.20; 1.74 | 1.75; 1.74; 1.74 |
+
+Release 6 failed no round, and refused payments only at 50 Mbit/s.
+
+At protocol version 6, `073a8dea` ran `--steps 3000:10s,10000:25s` on such a machine, one network at a time and with recorded regions. No run failed a round or refused a payment. A validator sent its peers 144 to 155 bytes for each transfer at 10,000 tx/s, and used 0.37 to 0.45 cores.
+
+| Links | p99 at 3,000 tx/s, s | p99 at 10,000 tx/s, s |
+|---|---|---|
+| Unlimited, while other tenants took CPU time | 1.34 | 1.49 |
+| 100 Mbit/s | 1.33 | 1.39 |
+| 50 Mbit/s, two runs | 1.33; 1.33 | 1.44; 1.44 |
+| 1% loss, two runs | 1.53; 1.51 | 1.67; 1.63 |
