@@ -160,7 +160,7 @@ These changes apply once execution takes 15 to 30% of the time, and never up to 
 | Goodput of 65,000, for 8 s | 46,300; 46,500; 48,400 | 46,600; 48,700; 47,700 |
 | Accepted p99 then | 3.2; 3.2; 3.4 | 4.2; 3.9; 3.4 |
 
-Under overload, `block` now limits almost alone, and an accepted payment may wait half a second longer. The changes may also cost 80 ms of p99 at moderate rates. Only the fleet can show what they gain. An attempt to time each alone failed: the machine became faster with each run, and two runs of one variant differed more than any two variants.
+Under overload, `block` now limits almost alone, and an accepted payment may wait half a second longer. The changes may also cost 80 ms of p99 at moderate rates. The [fleet's comparison](release-6-fleet.md#high-rates) is inconclusive too. An attempt to time each alone failed: the machine became faster with each run, and two runs of one variant differed more than any two variants.
 
 A proposer without a lane was still up to 500 ms late at 45,000 tx/s, while the others had finished. A garbage collection and a savepoint each take about 0.25 s of CPU time, and are the suspects.
 
