@@ -54,6 +54,23 @@ Choosing between the empty and a certified block is Byzantine agreement, so any 
 
 It costs every empty leaderless block 330 ms, which the rounds with a proposer give up. It holds while the skew of entering the round plus one message delay is under 300 ms, and a lock's precommit arrives within 150 ms. The model also shows what remains: two faulty signers, or certificates of two blocks at one height. More faults need one more wait each.
 
+## The last batches of a distant proposer
+
+`TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip` failed on a fifth of the seeds, against the 2 of 40 above. We looked for a regression in the reporter or the pacemaker, but most of the share was there from the start.
+
+| Commit | Failing seeds of 0 to 63 | Of 0 to 191 |
+|---|---|---|
+| a2dc08da, which recorded 2 of 40 | 8 | |
+| 3ecd1b5f | 9 | 23 |
+| 8b1e2782 | 13 | 37 |
+| With `lateBatchDuration` | 0 | 1 |
+
+The rise from 23 to 37 was not bisected. In each of eight traced seeds, the proposer's first failure was a round that ended before its outline or enough prevotes arrived. One seed's second failure was traced to its cause. A proposer's own lane closes 1 s after its turn, by each node's own view. The distant proposer learned late that its turn had ended, so its last five batches arrived after that second, and every relay dropped them. It kept them, and named them in its next block. The validators pulled them over the long path, prevoted 1.6 s after the cutoff, and reported the block.
+
+Validators now store a proposer's batches for 2 s longer than it may cut them. No other duration was tried. The window of that owner bounds them as before, and the reporter did not change.
+
+With `-lanes`, the scenarios of faulty proposers failed on the same seeds of 0 to 15 before and after. `TestFaultyProposersAreSuspended/propose_without_offer` left a faulty proposer unsuspended on 70 of 192 seeds before, and on 71 after. `TestFaultyPreferredRegionCensorsForSecondsAtMost/exclude_all_ranges_at_100ms` misses its 2 s by 0.1 s on seed 10, before and after.
+
 ## Wrong guesses
 
 - A fixed budget for the leaderless round failed both ways: 1.5 s broke the bound with slow disks and relays, and 1.9 s cut off a round whose last prevote was resent. It now follows the last certificate.
@@ -66,7 +83,7 @@ It costs every empty leaderless block 330 ms, which the rounds with a proposer g
 ## What remains
 
 - **Slow validators that become needed** still stop blocks for about 15 s. They are eight blocks behind and must execute those before any vote, so no deadline helps. The network would have to slow down for validators that it does not need yet.
-- **A proposer whose round trip grows by 0.9 s** can miss even its 900 ms on lanes, and is then suspended for the second failure. On one seed of 40, a proposer was reported for omissions five heights after a partition had failed its turn.
+- **A proposer whose round trip grows by 0.9 s** is still suspended on 1 of 192 seeds, which was not traced. On one seed of 40, a proposer was reported for omissions five heights after a partition had failed its turn.
 - **A proposer that clients saturate at every turn** is still suspended, because it sends what a late faulty proposer sends.
 - The median resists a faulty third only with high probability, and not at all if it owns most of the preferred region. [The budget bounds the damage](faulty-preferred-region.md).
 - A faulty proposer that sends a proposal and withholds its parts costs the budget of round 0, about 1.7 s, until it is suspended.

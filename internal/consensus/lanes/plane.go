@@ -54,7 +54,8 @@ func NewPlane(now time.Duration, config Config) *Plane {
 	p.store = &store{
 		config: &p.config, self: config.Key.PublicKey(), resumedAt: now,
 		window:     newWindow(minRate),
-		ownerships: map[ownershipID]*ownership{}, laneByID: map[wire.LaneID]*lane{}, proposerUntil: map[protocol.PublicKey]time.Duration{},
+		ownerships: map[ownershipID]*ownership{}, laneByID: map[wire.LaneID]*lane{},
+		proposerUntil: map[protocol.PublicKey]time.Duration{}, acceptedUntil: map[protocol.PublicKey]time.Duration{},
 	}
 	p.store.batching.window = &p.store.window
 	p.repairer = &repairer{
@@ -93,6 +94,7 @@ func (p *Plane) SetProposers(now, deadline time.Duration, proposers []protocol.P
 	p.store.proposers, p.store.flushDeadline = proposers, deadline
 	for _, key := range proposers {
 		p.store.proposerUntil[key] = now + proposerLaneDuration
+		p.store.acceptedUntil[key] = now + proposerLaneDuration + lateBatchDuration
 	}
 }
 

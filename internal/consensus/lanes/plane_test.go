@@ -160,6 +160,27 @@ func TestProposerIncludesWhatEveryOwnerCensors(t *testing.T) {
 	n.requireCommitted(submitted, n.commitBlock(7))
 }
 
+func TestLateBatchOfAProposerIsStoredForABoundedTime(t *testing.T) {
+	const proposer = 7
+	for delay, isStored := range map[time.Duration]bool{time.Second: true, lateBatchDuration: false} {
+		n := newRegionalNetwork(t)
+		proposers := []protocol.PublicKey{n.keys[proposer].PublicKey()}
+		for _, plane := range n.planes {
+			plane.SetProposers(n.now, 0, proposers)
+		}
+		n.runFor(proposerLaneDuration + delay)
+		n.finishHeight(Commit{})
+		// Only the proposer still counts its lane as active.
+		n.planes[proposer].SetProposers(n.now, 0, proposers)
+		forward := wire.LaneForward{Term: n.layout.Term(), PackedList: wire.PackList(n.createTransfers(1), n.planes[2].store.batching.getFormat())}
+		n.sendMessage(2, proposer, forward)
+		n.runFor(2 * FlushInterval)
+		for index, plane := range n.planes {
+			require.Equal(t, isStored || index == proposer, len(plane.selector.listProposable()) == 1, "validator %d, delay %s", index, delay)
+		}
+	}
+}
+
 func TestOriginLeavesOwnerThatEchoesOnlyToIt(t *testing.T) {
 	n := newRegionalNetwork(t)
 	n.isDropped = func(sent envelope) bool { return sent.from == 0 }

@@ -18,7 +18,7 @@ func (p *Plane) handleBatch(now time.Duration, sender protocol.PublicKey, batch 
 	}
 	filled := p.repairer.findGap(batch.Position, held.hash)
 	isRequired := filled != nil && filled.isDemanded() && p.collector.excessSizes[filled.demand.source]+held.size <= protocol.MaxPayloadSize
-	isActive := p.store.isActive(now, owned) || (filled != nil && !owned.isFaulty && filled.lane.isAdmitted)
+	isActive := p.store.acceptsBatches(now, owned) || (filled != nil && !owned.isFaulty && filled.lane.isAdmitted)
 	// Without room for another lane, only a proposal may create one.
 	isStorable := isActive && (p.store.laneByID[batch.Lane] != nil || owned.laneCount < maxLanesPerOwner)
 	if (!isRequired && !isStorable) || !owned.layout.hasValidRelays(&batch.BatchHeader) ||

@@ -17,6 +17,9 @@ const (
 	minRetainedBlocks = 2
 	// proposerLaneDuration is how long a proposer's lane outlasts its turn, for the transactions that are on their way.
 	proposerLaneDuration = time.Second
+	// lateBatchDuration is how much longer the other validators store its batches. A distant proposer learns late that its turn has
+	// ended, and its last batches arrive a round trip late. If they were dropped, its next block would wait for their repair.
+	lateBatchDuration = 2 * time.Second
 	// For resumptionDuration after a start or a download, requests say nothing about an owner.
 	resumptionDuration = 2 * time.Second
 )
@@ -36,6 +39,8 @@ type store struct {
 	// The validators in proposerUntil have a lane without being assigned one. Origins fall back on that of the first of proposers.
 	proposers     []protocol.PublicKey
 	proposerUntil map[protocol.PublicKey]time.Duration
+	// acceptedUntil holds the values of proposerUntil plus lateBatchDuration.
+	acceptedUntil map[protocol.PublicKey]time.Duration
 	commitCount   uint64
 	// flushDeadline is when a batch must be cut to reach the next proposer by its cutoff.
 	flushDeadline time.Duration
@@ -106,6 +111,11 @@ func (*store) admitLane(held *lane) bool {
 // isActive reports whether the owner may push batches.
 func (s *store) isActive(now time.Duration, owned *ownership) bool {
 	return !owned.isFaulty && (owned.layout.isAssigned(owned.index) || now < s.proposerUntil[owned.getKey()])
+}
+
+// acceptsBatches reports whether this node stores the batches that the owner pushes. That outlasts isActive by lateBatchDuration.
+func (s *store) acceptsBatches(now time.Duration, owned *ownership) bool {
+	return !owned.isFaulty && (owned.layout.isAssigned(owned.index) || now < s.acceptedUntil[owned.getKey()])
 }
 
 // hasCapacity reports whether added fits the window. A gap may exceed it by half, because
@@ -203,6 +213,7 @@ func (s *store) finishHeight(now time.Duration, block Commit) {
 	s.config.Statistics.StoredBytes.Store(int64(storedSize))
 	s.dropLanes(func(held *lane) bool { return !held.isAdmitted && len(held.byHash) == 0 })
 	maps.DeleteFunc(s.proposerUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(s.acceptedUntil, func(_ protocol.PublicKey, until time.Duration) bool { return until <= now })
 }
 
 func (s *store) countDeadRegions() (count int) {

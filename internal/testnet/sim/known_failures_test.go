@@ -104,7 +104,7 @@ var knownFailures = map[string][]knownFailure{
 		{"no block follows", 40, 40, unbounded},
 	},
 	"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip": {
-		{"is correct, but suspended", 2, 40, 1},
+		{"is correct, but suspended", 1, 192, 1},
 	},
 	"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s": {
 		{"is correct, but suspended", 1, 40, 1},
