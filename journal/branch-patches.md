@@ -65,3 +65,20 @@ An earlier run of 240 s had a p99 of 2.5 s. With the full shape of 8 minutes, an
 | p99 of the burst | 1.31 s, with three or four such validators | 1.27 s, with two or three |
 
 A restart in a burst raised the p99 of single seconds to 1.4 or 1.6 s, and the restarted node used a fifth more CPU time for 20 s while its caches filled. That leaves little for release 5 to avoid. The risk is release 4's own: on the machine with the slow disk, its heap filled the cgroup 20 s into the first burst, and the process never recovered. That run was stopped. The fleet of 150 also missed: it refused 5% of the first burst, when most validators ran release 4, and nothing afterwards.
+
+## Release 6 on 12 GB
+
+The aim is still 20,000 tx/s at a p99 of 2 s, on four validators. **It is not shown.** [Sizing](../docs/sizing.md#two-validators-on-12-gb) has the results of two validators, which are both needed for a quorum, and serve twice the clients each, but have fewer peers.
+
+**Four do not fit one machine.** Two read 76,000 pages a second at 20,000 tx/s, and `experiments/randomreads` got 143,000 from a disk of that machine type. An import of four states did not end in 330 s. We suspect the [first touch](memory-first-touch.md) of 68 GB of page cache: with the importer limited to 5 GB, two states took 120 s.
+
+Each series imported the state once, so the releases could not alternate: release 5.1 ran first, then the upgrade, then release 6. The first series (`c377d788`, with the same code) had `--steps 5000:10s,12000:10s,17000:15s,20000:30s,24000:15s`. Its order may have favored release 6, through touched memory and less scattered free pages. The second therefore touched the memory beforehand, and aged the state again before release 6 ran `5000:10s,12000:10s,20000:180s`.
+
+| Release 6, second series | Reads/s | Write requests/s | MB/s written |
+|---|---|---|---|
+| The first three samples of 10 s | 46,000; 30,000; 59,000 | 10,500; 16,400; 12,200 | 55; 78; 158 |
+| From the fifth until the last full one | 75,000 to 77,000 | 1,300 to 4,300 | 64 to 78 |
+
+These are the sums for both validators. Only seconds 14 to 23 of the trace had a p99 above 2 s. The step of 12,000 tx/s committed 9,000 at a p99 of 3.5 s, and the next step inherited its backlog. In that step, three threads of a validator waited for a core, against 1.2 later, and the kernel took 0.43 core, against 0.26.
+
+**What stands in the way** is that period of many small writes, not the steady state, which uses 61 µs per transfer. We suspect the first savepoints into the free pages that aging scatters, but took no profile. Aging is meant to model long traffic, so the later, larger writes may be the less typical ones. Release 5.1 used 95 µs per committed transfer while it was overloaded, and failed 2 and 5 rounds; release 6 failed none.

@@ -36,18 +36,28 @@ A later profile of each side, one run each on a busy machine, found no dominant 
 | Send a leaf only up to the key, with the hashes of its other stripes | It would save under half of the bytes, for a second proof format in both SDKs. |
 | Believe a node that a key is open | A false answer about release 4's key pays twice. |
 
-## The calls of release 5
+## The calls beside release 5.1
 
-One run of release 5 on a virtual machine of 8 cores gave these medians and p99s in milliseconds. Release 6 was measured on a machine whose other cores were saturated, and most of its times are higher. No run has compared the two releases on one machine, so the difference may be either the machine's or the release's.
+On a saturated machine, release 6 took 751 ms for a transfer by command and 1,073 ms for a batch through the SDK. Release 5 had taken 606 and 683 ms on another. We suspected a regression, so `9f37e242` and `c377d788` ran alternately three times, with three networks of eight cores each time. The machine had 32 cores of an AMD EPYC without AVX-512 IFMA. Beside release 6 only, `-groups singles` ran on the last eight. Each cell has the median of the nine medians in milliseconds, and their range.
 
-| Call | JSON | gRPC | Go SDK | Command |
-|---|---|---|---|---|
-| Transfer | 526 / 1,010 | 520 / 1,011 | 515 / 1,004 | 606 / 1,057 |
-| Settlement of 16 legs | 533 / 1,008 | 536 / 1,010 | 518 / 1,005 | 590 / 1,050 |
-| Batch of 10,000 transfers | 1,173 / 1,712 | 1,063 / 1,211 | 683 / 932 | |
-| Balance with proof | 0.35 / 0.64 | 0.43 / 0.91 | 0.46 / 0.78 | 29 / 32 |
-| Statement of 1,000 entries in a few blocks | 35 / 44 | 18 / 22 | 15 / 19 | 62 / 77 |
-| Blocks with 121,200 transactions | 254 / 309 | 119 / 140 | 108 / 119 | |
+| Call | Release | JSON | gRPC | Go SDK | Command |
+|---|---|---|---|---|---|
+| Transfer | 5.1 | 527 (524 to 533) | 523 (521 to 529) | 519 (515 to 522) | 583 (563 to 619) |
+| Transfer | 6 | 533 (526 to 538) | 530 (524 to 537) | 527 (526 to 531) | 609 (577 to 659) |
+| Settlement of 16 legs | 5.1 | 533 (527 to 537) | 535 (524 to 539) | 519 (518 to 521) | 591 (565 to 625) |
+| Settlement of 16 legs | 6 | 542 (533 to 555) | 541 (536 to 553) | 528 (523 to 535) | 609 (588 to 631) |
+| Batch of 10,000 transfers, four calls | 5.1 | 1,123 (1,063 to 1,299) | 934 (692 to 1,038) | 879 (639 to 913) | |
+| Batch of 10,000 transfers, four calls | 6 | 1,276 (1,083 to 1,341) | 927 (902 to 947) | 874 (865 to 902) | |
+| Balance with proof | 5.1 | 0.48 (0.44 to 0.50) | 0.56 (0.50 to 0.58) | 0.58 (0.49 to 0.60) | 28 (26 to 30) |
+| Balance with proof | 6 | 0.48 (0.43 to 0.52) | 0.57 (0.50 to 0.63) | 0.54 (0.53 to 0.61) | 31 (29 to 34) |
+| Statement of 1,000 entries in a few blocks | 5.1 | 38 (33 to 45) | 14 (13 to 17) | 15 (13 to 17) | 66 (62 to 71) |
+| Statement of 1,000 entries in a few blocks | 6 | 45 (43 to 56) | 14 (12 to 16) | 16 (14 to 17) | 69 (64 to 77) |
+| Blocks with 121,200 transactions | 5.1 | 313 (286 to 344) | 130 (124 to 144) | 125 (117 to 140) | |
+| Blocks with 121,200 transactions | 6 | 311 (289 to 353) | 131 (122 to 144) | 133 (124 to 144) | |
+
+The large differences were not the release's. A batch's median is one of four calls, and moves by 250 ms when a call misses a cutoff: release 5.1 itself gave 639 to 913 ms through the SDK. The JSON batch has two such modes in both releases, and release 6 was in the slower one in five runs, against three.
+
+Three small differences remain. A submission takes 5 to 10 ms longer, or about 20 by command. A command's read takes 3 ms longer, and a JSON statement 7 ms. We traced none of them; the wait for a lane's batch may explain the first.
 
 ## Earlier tables
 
