@@ -37,7 +37,7 @@ The checker detects all 35 violations that its self-test plants in a record. It 
 
 ## The repetition
 
-Commit 8b1e2782 ran 16 further schedules with new seeds, 1.5 million calls and 172 faults, without a violation of safety. **One schedule failed** the checker's own limit of 5 s for a receipt without a fault: five receipts from nodes outside the set took up to 5.9 s. Two of its seven validators were Byzantine, and a third was still loading a snapshot, which the checker did not count as a fault. The promises do not bound a receipt, and the longest block gap was 2.9 s.
+Commit 8b1e2782 ran 16 further schedules with new seeds, 1.5 million calls and 172 faults, without a violation of safety. **One schedule failed** the checker's own limit of 5 s for a receipt without a fault: five receipts from nodes outside the set took up to 5.9 s. Two of its seven validators were Byzantine, and a third was still loading a snapshot, which the checker did not count as a fault. The promises do not bound a receipt, and the longest block gap was 2.9 s. Commit 751f1a18 then passed 16 more, with 1.7 million calls and 167 faults. Each repetition also had two of the double payments beside release 4.
 
 Beside that, all 83 cases of the formal models gave their expected results. One mutation survived 3,000 random schedules, and now has a scenario. A soak of 1,200 new schedules found one bug: segments deferred a handshake reply with two votes, so a repaired Byzantine validator never voted again before version 6.
 
