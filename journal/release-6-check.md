@@ -39,7 +39,11 @@ The checker detects all 35 violations that its self-test plants in a record. It 
 
 Commit 8b1e2782 ran 16 further schedules with new seeds, 1.5 million calls and 172 faults, without a violation of safety. **One schedule failed** the checker's own limit of 5 s for a receipt without a fault: five receipts from nodes outside the set took up to 5.9 s. Two of its seven validators were Byzantine, and a third was still loading a snapshot, which the checker did not count as a fault. The promises do not bound a receipt, and the longest block gap was 2.9 s. Commit 751f1a18 then passed 16 more, with 1.7 million calls and 167 faults. Each repetition also had two of the double payments beside release 4.
 
-Beside that, all 83 cases of the formal models gave their expected results. One mutation survived 3,000 random schedules, and now has a scenario. A soak of 1,200 new schedules found one bug: segments deferred a handshake reply with two votes, so a repaired Byzantine validator never voted again before version 6.
+Beside that, all 83 cases of the formal models gave their expected results. One mutation survived 3,000 random schedules, and now has a scenario. A soak of 2,100 new schedules found no violation of safety, and three of liveness:
+
+- Segments deferred a handshake reply with two votes, so a repaired Byzantine validator never voted again before version 6. It is fixed.
+- **A bypass of the preferred region could never end.** Validators noticed that the standbys omitted transactions 2 ms after they had given up round 0 of the next height, and that round began a longer bypass. It no longer does. The standbys were correct: they waited 150 ms for the reports of a majority, which were 270 ms away, and then proposed nothing. That remains.
+- A validator that needs 110 ms for each fsync falls steadily behind 100 ms blocks. That remains.
 
 ## Not covered
 

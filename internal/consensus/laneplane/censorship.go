@@ -51,11 +51,14 @@ type censorshipDetector struct {
 
 // updateBypass takes whether most validators gave up round 0 of the committed height together with this node. One that
 // errs alone must not keep abstaining: faulty validators could then fail the rounds of correct proposers, and report them.
-func (d *censorshipDetector) updateBypass(now time.Duration, isShared bool) {
+//
+// wasBypassed means that this node gave up that round for a bypass, and not for an overdue sample. The bypass may have ended
+// since, because the standbys omit transactions. That round must not begin another, or the preferred proposers would never get a turn.
+func (d *censorshipDetector) updateBypass(now time.Duration, isShared, wasBypassed bool) {
 	switch {
 	case d.isBypassing && (!isShared || now >= d.bypassUntil):
 		d.endBypass(now)
-	case !d.isBypassing && isShared:
+	case !d.isBypassing && isShared && !wasBypassed:
 		if now >= d.bypassUntil+maxBypass {
 			d.bypassDuration = 0
 		}
@@ -94,10 +97,11 @@ func (p *Plane) watchCensorship(now time.Duration, block dissemination.Committed
 		return nil
 	}
 	isFirstRound := head.Certificate.Round == 0
-	d.updateBypass(now, p.current.isCensorshipShared)
+	d.updateBypass(now, p.current.isCensorshipShared, p.current.isBypassed)
 	isBypassing := d.isBypassing
 	isWatched := isFirstRound || isBypassing && head.Header.ProposerIndex != protocol.NoProposer
-	if next.isCensored, next.censoredAt = isBypassing, now; isWatched {
+	next.isCensored, next.isBypassed, next.censoredAt = isBypassing, isBypassing, now
+	if isWatched {
 		d.blockCount, d.offeredUnits = d.blockCount+1, d.offeredUnits+max(units, p.getGuaranteedUnits())
 	}
 	var overdue protocol.Transactions

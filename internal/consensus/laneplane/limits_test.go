@@ -81,18 +81,30 @@ func TestProposerAnnouncesTwoPartsHoweverBusyItIs(t *testing.T) {
 
 func TestBypassGrowsWhileAQuorumAgreesAndEndsOtherwise(t *testing.T) {
 	var detector censorshipDetector
-	detector.updateBypass(time.Second, false)
+	detector.updateBypass(time.Second, false, false)
 	require.False(t, detector.isBypassing)
 
 	for _, step := range []struct{ startAt, expectedDuration time.Duration }{{time.Second, minBypass}, {time.Minute, bypassFactor * minBypass}, {time.Hour, minBypass}} {
-		detector.updateBypass(step.startAt, true)
-		detector.updateBypass(step.startAt+step.expectedDuration-1, true)
+		detector.updateBypass(step.startAt, true, false)
+		detector.updateBypass(step.startAt+step.expectedDuration-1, true, false)
 		require.True(t, detector.isBypassing)
-		detector.updateBypass(step.startAt+step.expectedDuration, true)
+		detector.updateBypass(step.startAt+step.expectedDuration, true, false)
 		require.False(t, detector.isBypassing)
 	}
 
-	detector.updateBypass(2*time.Hour, true)
-	detector.updateBypass(2*time.Hour, false)
+	detector.updateBypass(2*time.Hour, true, false)
+	detector.updateBypass(2*time.Hour, false, false)
+	require.False(t, detector.isBypassing)
+}
+
+func TestRoundThatAnEndedBypassFailedBeginsNoBypass(t *testing.T) {
+	var detector censorshipDetector
+	detector.updateBypass(time.Second, true, false)
+	detector.updateBypass(2*time.Second, true, true)
+	require.True(t, detector.isBypassing)
+
+	// The omissions of the standbys are found after this node has given up round 0 of the next height.
+	detector.endBypass(2 * time.Second)
+	detector.updateBypass(3*time.Second, true, true)
 	require.False(t, detector.isBypassing)
 }

@@ -75,8 +75,8 @@ type heightState struct {
 	report                              tipsReport
 	// reportDeadline ends this node's wait for tips in the current round, and is zero before that wait.
 	reportDeadline time.Duration
-	// isCensored is dissemination.Status.IsCensored.
-	isCensored bool
+	// isCensored is dissemination.Status.IsCensored. isBypassed means that a bypass has set it.
+	isCensored, isBypassed bool
 	// censoredAt is when isCensored was set. isCensorshipShared means that a quorum then ended round 0 sooner than a deadline could.
 	censoredAt         time.Duration
 	isCensorshipShared bool
