@@ -42,7 +42,7 @@ Commit 8b1e2782 ran 16 further schedules with new seeds, 1.5 million calls and 1
 Beside that, all 83 cases of the formal models gave their expected results. One mutation survived 3,000 random schedules, and now has a scenario. A soak of 2,100 new schedules found no violation of safety, and three of liveness:
 
 - Segments deferred a handshake reply with two votes, so a repaired Byzantine validator never voted again before version 6. It is fixed.
-- **A bypass of the preferred region could never end.** Validators noticed that the standbys omitted transactions 2 ms after they had given up round 0 of the next height, and that round began a longer bypass. It no longer does. The standbys were correct: they waited 150 ms for the reports of a majority, which were 270 ms away, and then proposed nothing. That remains.
+- **A bypass of the preferred region could never end.** Validators noticed that the standbys omitted transactions 2 ms after they had given up round 0 of the next height, and that round began a longer bypass. It no longer does. In return, whoever ends a bypass early gives a faulty preferred region turns again: with forced ends every 3 s, payments waited 1 to 3 s repeatedly, and at most 5 s in 24 simulated runs. The standbys were correct: they waited 150 ms for the reports of a majority, which were 270 ms away, and then proposed nothing. That remains.
 - A validator that needs 110 ms for each fsync falls steadily behind 100 ms blocks. That remains.
 
 ## Not covered
